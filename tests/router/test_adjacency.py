@@ -7,11 +7,12 @@ from dataclasses import replace
 import pytest
 
 from geltrun.model.events import NeighbourLost
-from geltrun.model.messages import LinkAdvertisement, LinkStateUpdate
+from geltrun.model.messages import LinkAdvertisement
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.node.peer_process import PeerProcess
 from geltrun.protocols.rpc import streams
-from geltrun.protocols.rpc.forwarding_messages import decode_link_state, encode_link_state
+from geltrun.protocols.rpc.forwarding_messages import decode_link_state
+from geltrun.protocols.rpc.generated import control_pb2, forwarding_pb2
 from geltrun.protocols.rpc.streams import ForwardingClient
 from geltrun.router import liveness, service
 from geltrun.router.adjacency import Adjacency
@@ -129,8 +130,8 @@ async def test_a_cut_that_only_one_side_detects_outlasts_a_restart_and_heals(tmp
 
 
 def test_a_duplicate_advertisement_is_not_decoded_again():
-    message = encode_link_state(LinkStateUpdate((LinkAdvertisement(3, 1, (4, 5)),)))
-    message.advertisements[0].sequence = 2
+    entry = control_pb2.LinkAdvertisement(origin=3, sequence=2, down_links=[4, 5])
+    message = forwarding_pb2.LinkStateUpdate(advertisements=[entry.SerializeToString()])
     first, second = (decode_link_state(message).advertisements[0] for _ in range(2))
     assert first is second
     assert first == LinkAdvertisement(3, 2, (4, 5))

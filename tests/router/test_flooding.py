@@ -200,7 +200,6 @@ def test_heals_that_follow_each_other_cost_few_merges(gap_s, expected_count):
     assert batch_count == expected_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its origin is still unreachable")
 def test_the_echo_of_a_revoked_router_behind_a_held_link_is_forwarded_promptly():
     """In the chain 0 - 1 - 2 - 3, router 0 holds its link down until router 3 has echoed."""
     chain = build_topology([(router, router + 1, 100, 1) for router in range(3)])

@@ -17,7 +17,12 @@ from geltrun.model.plan import Plan
 from geltrun.node.transport import OPERATOR
 from geltrun.protocols.rpc.control_messages import encode_request
 from geltrun.protocols.rpc.forwarding_messages import encode_conditions, encode_link_state
-from geltrun.protocols.rpc.generated import forwarding_pb2, operations_pb2, telemetry_pb2
+from geltrun.protocols.rpc.generated import (
+    control_pb2,
+    forwarding_pb2,
+    operations_pb2,
+    telemetry_pb2,
+)
 from geltrun.protocols.rpc.operations_messages import encode_intent_write
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY
 from tests.intent_writes import build_write
@@ -40,13 +45,18 @@ def list_extreme_values(field, value):
             return [b"", value[:-1], b"\xff" * len(value), b"\x7f" * len(value), value * 1000]
     if field.type == field.TYPE_STRING:
         return [[""], ["\0/" * 2**10]]
+    if field.type == field.TYPE_BYTES:
+        return [[b""], [b"\xff"]]
     return [[-1], [2**31 - 1], list(range(10**5))]
 
 
 def mutate_fields(message):
     for field in message.DESCRIPTOR.fields:
         value = getattr(message, field.name)
-        if field.message_type is None:
+        if field.full_name == "geltrun.v1.LinkStateUpdate.advertisements":
+            mutants = mutate_fields(control_pb2.LinkAdvertisement.FromString(value[0]))
+            replacements = [[b"\xff"], *([each.SerializeToString()] for each in mutants)]
+        elif field.message_type is None:
             replacements = list_extreme_values(field, value)
         elif field.full_name == "gnmi.PathElem.key":
             replacements = [{"": ""}, {"name": "\0/" * 2**10}, {"\0/" * 2**10: ""}]

@@ -347,7 +347,7 @@ async def test_a_stream_continues_after_an_invalid_message(tmp_path):
 
 @run_in_event_loop
 async def test_an_invalid_update_ends_its_stream_so_that_the_database_is_repeated(tmp_path):
-    invalid = forwarding_pb2.LinkStateUpdate(advertisements=[{}] * (MAX_SITE_COUNT + 1))
+    invalid = forwarding_pb2.LinkStateUpdate(advertisements=[b""] * (MAX_SITE_COUNT + 1))
     async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
         channel, content = (
             await cluster.connect("router-1", "router-0"),

@@ -7,9 +7,10 @@ duplication of messages. An origin that has never had anything to report has no 
 
 import math
 import operator
-from collections.abc import Collection, Hashable, Iterable, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Collection, Hashable, Iterable, Sequence
+from dataclasses import dataclass, fields, replace
 from itertools import chain, compress, count, pairwise, starmap
+from typing import Any, get_args
 
 import numpy as np
 
@@ -34,6 +35,11 @@ from geltrun.model.topology import Topology
 MAX_SEQUENCE = 2**62
 SHARE_RECORD_KIND_COUNT = 8
 MAX_CUT_COUNT = 16  # a database keeps this many of each origin, with the greatest sequences
+
+_FIELD_GETTERS: dict[type, Callable[[Advertisement], tuple[Any, ...]]] = {
+    value_type: operator.attrgetter(*(each.name for each in fields(value_type)))
+    for value_type in get_args(Advertisement)
+}
 
 
 @dataclass(frozen=True)
@@ -94,29 +100,37 @@ INTACT_LINK_STATE = LinkState()
 class _ReportedLinks:
     """The links that either end lists in one field of its advertisement."""
 
-    def __init__(self) -> None:
+    def __init__(self, topology: Topology) -> None:
+        self._topology = topology
         self._reports: dict[int, tuple[int, ...]] = {}  # by origin
-        self._origins: dict[int, set[int]] = {}  # by link
-        self._union: frozenset[int] | None = None
+        self._origins: dict[int, tuple[int, ...]] = {}  # by link
+        self.union: frozenset[int] | None = None  # None after a change
 
-    def set_report(self, topology: Topology, origin: int, links: tuple[int, ...]) -> None:
+    def set_report(self, origin: int, links: tuple[int, ...]) -> None:
         if links == (previous := self._reports.get(origin, ())):
             return
-        self._reports[origin], self._union = links, None
-        for link in self._origins.keys() & set(previous).difference(links):
-            self._origins[link].discard(origin)
-            if not self._origins[link]:
-                del self._origins[link]
-        for link in select_own_links(topology, origin, set(links).difference(previous)):
-            self._origins.setdefault(link, set()).add(origin)
+        self._reports[origin], origins = links, self._origins
+        changed_links = set(links).symmetric_difference(previous)
+        for link in select_own_links(self._topology, origin, changed_links):
+            reporters = origins.get(link)
+            if not reporters:
+                origins[link], self.union = (origin,), None
+            elif origin not in reporters:
+                origins[link] = reporters[0], origin
+            elif len(reporters) == 2:
+                origins[link] = (sum(reporters) - origin,)
+            else:
+                del origins[link]
+                self.union = None
 
     def get_union_without(self, origins: frozenset[int]) -> frozenset[int]:
-        return frozenset(link for link, each in self._origins.items() if not each <= origins)
+        is_ignored = map(origins.issuperset, self._origins.values())
+        return frozenset(compress(self._origins, map(operator.not_, is_ignored)))
 
     def get_union(self) -> frozenset[int]:
-        if self._union is None:
-            self._union = frozenset(self._origins)
-        return self._union
+        if self.union is None:
+            self.union = frozenset(self._origins)
+        return self.union
 
 
 class LinkStateDatabase:
@@ -129,7 +143,10 @@ class LinkStateDatabase:
         self.command_records: tuple[IntentRecord, ...] = ()  # those, without the turn
         self.intent = Intent()
         self.generations: dict[int, Generation] = {}  # by slice
-        self._down_links, self._unverified_links = _ReportedLinks(), _ReportedLinks()
+        self._down_links, self._unverified_links = (
+            _ReportedLinks(topology),
+            _ReportedLinks(topology),
+        )
         self.resets: dict[int, GrantReset] = {}  # by origin; replaced when it changes
         self.revocations: dict[int, LoanRevocation] = {}  # likewise
         self.frozen_shares: dict[int, FrozenShares] = {}  # likewise
@@ -148,34 +165,40 @@ class LinkStateDatabase:
 
     def set_topology(self, topology: Topology) -> None:
         self.topology, self._reachability, self._routing_state = topology, {}, None
-        self._down_links, self._unverified_links = _ReportedLinks(), _ReportedLinks()
-        self._update_link_state(self.advertisements.values())
+        self._down_links, self._unverified_links = (
+            _ReportedLinks(topology),
+            _ReportedLinks(topology),
+        )
+        entries = self.advertisements.values()
+        self._update_link_state(each for each in entries if isinstance(each, LinkAdvertisement))
 
     def merge_advertisements(self, advertisements: Iterable[Advertisement]) -> list[Advertisement]:
         """Return the advertisements that were new. Invalid ones are ignored."""
-        merged = []
+        merged: list[Advertisement] = []
+        by_type: dict[type, list[Any]] = {}
         for advertisement in advertisements:
             if self.is_newer(advertisement):
                 self.advertisements[advertisement.key] = advertisement
                 merged.append(advertisement)
-                if isinstance(advertisement, Generation):
-                    self.generations[advertisement.slice_index] = advertisement
-        if resets := {each.origin: each for each in merged if isinstance(each, GrantReset)}:
-            self.resets = self.resets | resets
-        if revocations := {e.origin: e for e in merged if isinstance(e, LoanRevocation)}:
-            self.revocations = self.revocations | revocations
-        if frozen_shares := {e.origin: e for e in merged if isinstance(e, FrozenShares)}:
-            self.frozen_shares = self.frozen_shares | frozen_shares
-        if records := [each for each in merged if isinstance(each, ShareRecord)]:
+                by_type.setdefault(type(advertisement), []).append(advertisement)
+        self.generations.update((each.slice_index, each) for each in by_type.get(Generation, ()))
+        if resets := by_type.get(GrantReset):
+            self.resets = self.resets | {each.origin: each for each in resets}
+        if revocations := by_type.get(LoanRevocation):
+            self.revocations = self.revocations | {each.origin: each for each in revocations}
+        if frozen_shares := by_type.get(FrozenShares):
+            self.frozen_shares = self.frozen_shares | {each.origin: each for each in frozen_shares}
+        if records := by_type.get(ShareRecord):
             self._merge_share_records(records)
-        if any(isinstance(each, IntentRecord) for each in merged):
+        if IntentRecord in by_type:
             entries = self.advertisements.values()
             self.intent_records = tuple(sorted(e for e in entries if isinstance(e, IntentRecord)))
             self.command_records = tuple(e for e in self.intent_records if e.key != TURN_KEY)
             self.intent = Intent.from_records(self.intent_records)
         if merged:
             self.version += 1
-            self._update_link_state(merged)
+        if LinkAdvertisement in by_type or IntentRecord in by_type:
+            self._update_link_state(by_type.get(LinkAdvertisement, ()))
         return merged
 
     def discard_generation(self, generation: Generation) -> None:
@@ -202,12 +225,15 @@ class LinkStateDatabase:
 
     def is_newer(self, advertisement: Advertisement) -> bool:
         current = self.advertisements.get(advertisement.key)
-        # Equal generations can differ in their routers, on which all databases must agree.
-        if advertisement is current or (
-            advertisement == current and not isinstance(advertisement, Generation)
-        ):
+        if advertisement is current or not is_later_version(advertisement, current):
             return False
-        if isinstance(advertisement, IntentRecord):
+        if isinstance(advertisement, LinkAdvertisement):
+            # The origin may be a router of a migration that this router has yet to apply.
+            is_valid = (
+                0 <= advertisement.origin < MAX_SITE_COUNT
+                and 0 <= advertisement.sequence <= MAX_SEQUENCE
+            )
+        elif isinstance(advertisement, IntentRecord):
             is_valid = advertisement.is_valid
         elif isinstance(advertisement, LoanRevocation):
             is_valid = 0 <= advertisement.origin < MAX_SITE_COUNT
@@ -230,20 +256,14 @@ class LinkStateDatabase:
                 and len(advertisement.freeze_ids) == len(advertisement.share_units)
                 and not any(len(units) % 2 for units in advertisement.share_units)
             )
-        elif isinstance(advertisement, Generation):
+        else:
             is_valid = (
                 0 <= advertisement.slice_index < self.topology.router_count
                 and advertisement.generation_id > 0
                 and math.isfinite(advertisement.until_s)
                 and are_ascending_routers(advertisement.revoked_sites)
             )
-        else:
-            # The origin may be a router of a migration that this router has yet to apply.
-            is_valid = (
-                0 <= advertisement.origin < MAX_SITE_COUNT
-                and 0 <= advertisement.sequence <= MAX_SEQUENCE
-            )
-        return is_valid and is_later_version(advertisement, current)
+        return is_valid
 
     def _merge_share_records(self, records: list[ShareRecord]) -> None:
         self.share_records = self.share_records | {record.key: record for record in records}
@@ -257,15 +277,14 @@ class LinkStateDatabase:
                 self.share_records.pop(key, None)
                 self.advertisements.pop(key, None)
 
-    def _update_link_state(self, changed_entries: Iterable[Advertisement]) -> None:
+    def _update_link_state(self, changed_entries: Iterable[LinkAdvertisement]) -> None:
         topology, intent = self.topology, self.intent
         for entry in changed_entries:
-            if isinstance(entry, LinkAdvertisement):
-                self._down_links.set_report(topology, entry.origin, entry.down_links)
-                self._unverified_links.set_report(topology, entry.origin, entry.unverified_links)
+            self._down_links.set_report(entry.origin, entry.down_links)
+            self._unverified_links.set_report(entry.origin, entry.unverified_links)
         previous, down_links = self.link_state, self._down_links.get_union()
-        if down_links == previous.down_links:
-            down_links = previous.down_links
+        if down_links is previous.down_links or down_links == previous.down_links:
+            down_links = self._down_links.union = previous.down_links
         else:
             self._reachability = {}
         link_state = LinkState(
@@ -275,8 +294,8 @@ class LinkStateDatabase:
             self._unverified_links.get_union(),
             frozenset(each for each in intent.withdrawn_routers if each < topology.router_count),
         )
-        self.link_state = previous if link_state == previous else link_state
-        self._routing_state = self._routing_state if link_state == previous else None
+        if link_state != previous:
+            self.link_state, self._routing_state = link_state, None
 
 
 def list_changed_indexes(
@@ -297,8 +316,9 @@ def select_changed_entries(
 
 
 def is_later_version(advertisement: Advertisement, current: Advertisement | None) -> bool:
-    """Both have the same key."""
-    return current is None or [*vars(advertisement).values()] > [*vars(current).values()]
+    """Both have the same key. Every field counts: equal generations can differ in their routers."""
+    get_values = _FIELD_GETTERS[type(advertisement)]
+    return current is None or get_values(advertisement) > get_values(current)
 
 
 def are_ascending_routers(routers: Iterable[int]) -> bool:

@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from enum import StrEnum
+from functools import cached_property
 from itertools import compress, repeat
 from typing import Any
 
@@ -61,7 +62,7 @@ class LoanRevocation:
     until_s: float = -math.inf
     released_until_s: float = -math.inf  # such leases on the origin's arcs have ended
 
-    @property
+    @cached_property
     def key(self) -> tuple[str, int]:
         return "loan_revocation", self.origin
 
@@ -75,7 +76,7 @@ class GrantReset:
     is_isolated: bool = False  # ignored; release 0.5.0 sets it
     is_dynamic: bool = False  # its share mode at the restart; release 0.5.0 does not set it
 
-    @property
+    @cached_property
     def key(self) -> tuple[str, int]:
         return "grant_reset", self.origin
 
@@ -106,7 +107,7 @@ class ShareRecord:
     sequence: int
     payload: bytes
 
-    @property
+    @cached_property
     def key(self) -> tuple[str, int, int, int]:
         """No record replaces a cut, since its origin may have forgotten it in a restart."""
         is_cut = self.kind == CUT_RECORD_KIND

@@ -114,8 +114,8 @@ class Flooder:
         self._merge_backoff = Backoff(MAX_MERGE_INTERVAL_S)
         self._parent_backoff = Backoff(MAX_SEND_INTERVAL_S)
         self._children_backoff = Backoff(ROOT_INTERVAL_COUNT * MAX_SEND_INTERVAL_S)
-        self._is_parent_due = self._are_children_due = False  # when those are ready
-        self._has_echo = False  # of a reachable router, since ``take_receivers``
+        self._parent_priority, self._are_children_due = Priority.NONE, False  # once those are ready
+        self._has_echo = False  # of a reachable or revoked router, since ``take_receivers``
         self._informants: set[int] = set()  # the senders of news since ``take_receivers``
         self._merge_priority = self._send_priority = Priority.NONE  # the highest that awaits it
         self._quiet_at_s = self._deferred_until_s = math.inf
@@ -146,23 +146,31 @@ class Flooder:
         self, sender: int, advertisements: Iterable[Advertisement], now_s: float
     ) -> None:
         backlog, known = self._backlogs.get(sender, {}), self._database.advertisements
+        unmerged, is_newer, priority = self._unmerged, self._database.is_newer, Priority.NONE
+        news: dict[Hashable, Advertisement] = {}
         for advertisement in advertisements:
-            key = advertisement.key
-            if (
-                advertisement is not known.get(key)
-                and advertisement is not (unmerged := self._unmerged.get(key))
-                and is_later_version(advertisement, unmerged)
-                and self._database.is_newer(advertisement)
+            pending = unmerged.get(key := advertisement.key)
+            if advertisement is pending or advertisement is known.get(key):
+                is_held = backlog.get(key) is advertisement
+            elif (not pending or is_later_version(advertisement, pending)) and is_newer(
+                advertisement
             ):
-                priority = self._queue_advertisement(advertisement)
-                self._unmerged[key] = advertisement
-                self._informants.add(sender)
-                self._schedule_merge(priority, now_s)
-            if (queued := backlog.get(key)) is advertisement or (
+                priority = self._raise_priority(priority, advertisement)
+                unmerged[key] = news[key] = advertisement
+                is_held = key in backlog
+            else:
                 # Equal generations can differ in their routers.
-                queued == advertisement and not is_later_version(queued, advertisement)
-            ):
+                queued = backlog.get(key)
+                is_held = queued == advertisement and not is_later_version(queued, advertisement)
+            if is_held:
                 del backlog[key]
+        if news:
+            for other_backlog in self._backlogs.values():
+                if other_backlog is not backlog:
+                    other_backlog.update(news)
+            self._informants.add(sender)
+            self._send_priority = max(self._send_priority, priority)
+            self._schedule_merge(priority, now_s)
         if not backlog:
             self._send_at_s.pop(sender, None)
         if sender in self.unheard_neighbours:
@@ -202,16 +210,18 @@ class Flooder:
 
     def merge_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
         """Merge them into the database, and flood those that did not come from ``take_batch``."""
-        advertisements = list(filter(self._database.is_newer, advertisements))
+        advertisements, database = list(advertisements), self._database
         for advertisement in advertisements:
-            if advertisement is not self._batch.get(advertisement.key):
+            is_flooded = advertisement is self._batch.get(advertisement.key)
+            if not is_flooded and database.is_newer(advertisement):
                 priority = self._queue_advertisement(advertisement)
                 if (
                     isinstance(advertisement, LinkAdvertisement)
                     and advertisement.key == self._router
                 ):
                     self._schedule_own_links(advertisement, priority)
-            self.has_partial_heal |= self._starts_partial_heal(advertisement)
+            if self._starts_partial_heal(advertisement) and database.is_newer(advertisement):
+                self.has_partial_heal = True
         self._batch = {}
         down_links = self._database.link_state.down_links
         self._database.merge_advertisements(advertisements)
@@ -235,7 +245,7 @@ class Flooder:
         if self._send_priority:
             return -math.inf
         return min(
-            self._parent_backoff.ready_at_s if self._is_parent_due else math.inf,
+            self._get_parent_deadline(),
             self._children_backoff.ready_at_s if self._are_children_due else math.inf,
             *self._send_at_s.values(),
         )
@@ -252,7 +262,7 @@ class Flooder:
         is_quiet = abs(now_s - self._broadcast_at_s) > 2 * self._get_factor() * REPAIR_DELAY_S
         if priority is Priority.URGENT or (priority is Priority.FAILURE and is_quiet):
             self._broadcast_at_s, self._send_at_s = now_s, {}
-            self._is_parent_due = self._are_children_due = False
+            self._parent_priority, self._are_children_due = Priority.NONE, False
             self._informants.clear()
             if priority is Priority.URGENT:
                 return list(self._backlogs)  # An empty update still answers a probe.
@@ -274,15 +284,17 @@ class Flooder:
         informants, self._informants = self._informants, set()
         receivers: set[int] = set()
         if priority > Priority.LATENT:
-            self._is_parent_due = self._are_children_due = True
-        elif not (self._is_parent_due or self._are_children_due):
+            self._parent_priority = max(self._parent_priority, priority)
+            self._are_children_due = True
+        elif not (self._parent_priority or self._are_children_due):
             return receivers
         (parent, children), factor = self._find_tree_neighbours(), self._get_factor()
+        self._parent_backoff.limit_wait(now_s)
         if parent is None or not self._backlogs.get(parent):
-            self._is_parent_due = False
-        elif self._is_parent_due and self._parent_backoff.is_ready(now_s):
+            self._parent_priority = Priority.NONE
+        elif now_s >= self._get_parent_deadline():
             self._parent_backoff.record_event(now_s, factor)
-            self._is_parent_due = False
+            self._parent_priority = Priority.NONE
             receivers.add(parent)
         is_ready = self._children_backoff.is_ready(now_s) or parent in informants
         if self._are_children_due and is_ready:
@@ -291,6 +303,14 @@ class Flooder:
             self._are_children_due = False
             receivers |= children
         return receivers
+
+    def _get_parent_deadline(self) -> float:
+        """Deferred advertisements come in long series, so they wait one more interval."""
+        if not self._parent_priority:
+            return math.inf
+        is_deferred = self._parent_priority is Priority.DEFERRED
+        extra_s = self._get_factor() * MAX_SEND_INTERVAL_S if is_deferred else 0.0
+        return self._parent_backoff.ready_at_s + extra_s
 
     def _schedule_own_links(self, advertisement: LinkAdvertisement, priority: Priority) -> None:
         topology, previous = self._database.topology, self._get_link_advertisement(self._router)
@@ -317,46 +337,63 @@ class Flooder:
         if is_later_version(advertisement, self._unmerged.get(key)):
             for backlog in self._backlogs.values():
                 backlog[key] = advertisement
-        priority = self._get_priority(advertisement)
+        priority = self._raise_priority(Priority.NONE, advertisement)
         self._send_priority = max(self._send_priority, priority)
         return priority
 
-    def _get_priority(self, advertisement: Advertisement) -> Priority:
-        if isinstance(advertisement, IntentRecord) or self._starts_partial_heal(advertisement):
+    def _raise_priority(self, priority: Priority, advertisement: Advertisement) -> Priority:
+        """Return the maximum of both priorities. Most of a batch needs only the first checks."""
+        if priority is Priority.URGENT or isinstance(advertisement, IntentRecord):
             return Priority.URGENT
-        if not isinstance(advertisement, LinkAdvertisement | GrantReset | ShareRecord):
+        if isinstance(advertisement, LinkAdvertisement):
+            if self._starts_partial_heal(advertisement):
+                return Priority.URGENT
+            database, links = self._database, advertisement.down_links
+            if not (down_links := database.link_state.down_links).issuperset(links):
+                if find_partial_failures(database.topology, links) - down_links:
+                    return Priority.URGENT
+                if priority is Priority.FAILURE or self._reaches(advertisement.origin):
+                    return Priority.FAILURE
+        if priority >= Priority.NORMAL:
+            return priority
+        if isinstance(advertisement, LinkAdvertisement):
+            return self._raise_link_priority(priority, advertisement)
+        if not isinstance(advertisement, GrantReset | ShareRecord):
             return Priority.NORMAL
         kind = advertisement.kind if isinstance(advertisement, ShareRecord) else None
-        if kind == RecordKind.CUTS:
-            return Priority.NORMAL  # A heal can await its echo.
-        database, origin = self._database, advertisement.origin
-        is_reachable = self._reaches(origin)
-        if not isinstance(advertisement, LinkAdvertisement):
-            is_bounded = kind not in (RecordKind.REQUEST, RecordKind.COPY)
-            priority = Priority.NORMAL if is_bounded else Priority.DEFERRED
-            return priority if is_reachable else Priority.LATENT
-        down_links, previous = database.link_state.down_links, self._get_link_advertisement(origin)
-        if not down_links.issuperset(advertisement.down_links):
-            if find_partial_failures(database.topology, advertisement.down_links) - down_links:
-                return Priority.URGENT
-            if is_reachable:
-                return Priority.FAILURE
-        echoed_ids = set(advertisement.generation_ids).difference(previous.generation_ids)
-        self._has_echo |= bool(echoed_ids) and is_reachable
+        if kind in (RecordKind.CUTS, RecordKind.ECHO):
+            return Priority.NORMAL  # A heal can await the echo, also of an unreachable router.
+        if not self._reaches(advertisement.origin):
+            return max(priority, Priority.LATENT)
+        is_bounded = kind not in (RecordKind.REQUEST, RecordKind.COPY)
+        return Priority.NORMAL if is_bounded else Priority.DEFERRED
+
+    def _raise_link_priority(self, priority: Priority, entry: LinkAdvertisement) -> Priority:
+        """``priority`` is below ``NORMAL``, and ``entry`` reports no failure that matters."""
+        origin, topology = entry.origin, self._database.topology
+        is_reachable, previous = self._reaches(origin), self._get_link_advertisement(origin)
+        is_echo = entry.generation_ids != previous.generation_ids and not set(
+            entry.generation_ids
+        ).issubset(previous.generation_ids)
+        is_awaited = is_echo and self._is_revoked(origin)  # by a heal, which keeps it unreachable
         if is_reachable and (
-            advertisement.unverified_links != previous.unverified_links
-            or not set(advertisement.down_links).issubset(previous.down_links)
-            or (echoed_ids and self._is_revoked(origin))  # A heal awaits it beyond the tree.
+            is_awaited  # The heal may be beyond the tree.
+            or entry.unverified_links != previous.unverified_links
+            or not set(entry.down_links).issubset(previous.down_links)
         ):
             return Priority.NORMAL
-        topology = database.topology
-        healed_links = set(previous.down_links).difference(advertisement.down_links)
+        if is_awaited or (is_echo and is_reachable):
+            self._has_echo = True
+            return Priority.DEFERRED
+        if priority is Priority.DEFERRED:
+            return priority
+        healed_links = set(previous.down_links).difference(entry.down_links)
         for link in select_own_links(topology, origin, healed_links):
             other_end = _get_other_end(topology, link, origin)
             is_up = link not in self._get_link_advertisement(other_end).down_links
             if other_end == self._router or (is_up and (is_reachable or self._reaches(other_end))):
                 return Priority.DEFERRED
-        return Priority.DEFERRED if echoed_ids and is_reachable else Priority.LATENT
+        return Priority.LATENT
 
     def _is_revoked(self, router: int) -> bool:
         return any(router in each.revoked_sites for each in self._database.generations.values())

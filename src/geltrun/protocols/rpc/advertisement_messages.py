@@ -1,16 +1,21 @@
 """Conversions of the advertisements in a status or in a link-state update.
 
-Most of them repeat one that the node already holds. So the last version of each key is cached with
-its encoding: a duplicate is not decoded, and a forwarded advertisement is not encoded again.
+Most of them repeat one that the node already holds. So two versions of each key are cached with
+their encodings: a duplicate is not decoded, and a forwarded advertisement is not encoded again.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Hashable
+from collections.abc import Callable, Collection, Hashable, Iterable
 from dataclasses import fields
 from functools import lru_cache
+from operator import attrgetter
 from typing import Any, TypeVar, get_origin
 
+from google.protobuf.message import DecodeError
+
+from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_ADVERTISEMENT_BYTES, MAX_SITE_COUNT
+from geltrun.model.link_state import is_later_version
 from geltrun.model.messages import (
     Advertisement,
     FrozenShares,
@@ -26,89 +31,133 @@ from geltrun.protocols.rpc.packed_arrays import Value
 
 Carrier = TypeVar("Carrier", control_pb2.RouterStatus, forwarding_pb2.LinkStateUpdate)
 
-_FIELD_NAMES: dict[type, str] = {
-    LinkAdvertisement: "advertisements",
-    Generation: "generations",
-    LoanRevocation: "loan_revocations",
-    GrantReset: "grant_resets",
-    ShareRecord: "share_records",
-    FrozenShares: "frozen_shares",
+
+class _TypeCodec:
+    def __init__(self, value_type: type, field_name: str) -> None:
+        self.field_name = field_name  # in a carrier
+        self.decodings: dict[bytes, Advertisement] = {}  # by encoding
+        self._value_type = value_type
+        self._message_type = getattr(control_pb2, value_type.__name__)
+        self._names = [each.name for each in fields(value_type)]
+        self._get_values = attrgetter(*self._names)
+        types = [get_origin(each.type) for each in fields(value_type)]
+        self._tuple_indexes = [index for index, each in enumerate(types) if each is tuple]
+
+    def encode_value(self, advertisement: Advertisement) -> bytes:
+        values = zip(self._names, self._get_values(advertisement), strict=True)
+        content: bytes = self._message_type(**dict(values)).SerializeToString()
+        if len(content) <= MAX_ADVERTISEMENT_BYTES:
+            _cache_encoding(advertisement, content)
+        return content
+
+    def convert_message(self, message: Any) -> Any:
+        values = [*self._get_values(message)]
+        for index in self._tuple_indexes:
+            values[index] = tuple(values[index][:])  # Iteration would end with an exception.
+        return self._value_type(*values)
+
+    def parse_content(self, content: bytes) -> Any:
+        try:
+            return self._message_type.FromString(content)
+        except DecodeError:
+            raise InputError(f"field {self.field_name} holds a malformed entry") from None
+
+    def decode_content(self, content: bytes) -> Advertisement | None:
+        """Skip an oversized one, as the database ignores an invalid one."""
+        if len(content) > MAX_ADVERTISEMENT_BYTES:
+            return None
+        advertisement: Advertisement = self.convert_message(self.parse_content(content))
+        _cache_encoding(advertisement, content)
+        return advertisement
+
+
+_CODECS: dict[type, _TypeCodec] = {
+    value_type: _TypeCodec(value_type, field_name)
+    for value_type, field_name in [
+        (LinkAdvertisement, "advertisements"),
+        (Generation, "generations"),
+        (LoanRevocation, "loan_revocations"),
+        (GrantReset, "grant_resets"),
+        (ShareRecord, "share_records"),
+        (FrozenShares, "frozen_shares"),
+    ]
 }
-# By type: the name of each field, and whether it is repeated.
-_FIELDS = {
-    value_type: [(field.name, get_origin(field.type) is tuple) for field in fields(value_type)]
-    for value_type in _FIELD_NAMES
-}
-_VALUE_TYPES = {field_name: value_type for value_type, field_name in _FIELD_NAMES.items()}
-_ENCODED_TYPES: dict[type, Any] = {
-    forwarding_pb2.LinkStateUpdate: forwarding_pb2.EncodedUpdateAdvertisements,
-    control_pb2.RouterStatus: forwarding_pb2.EncodedStatusAdvertisements,
-}
+_CODECS_BY_FIELD = {codec.field_name: codec for codec in _CODECS.values()}
 # The arguments of ``encode_fields`` for a message that ``add_advertisements`` then completes.
-NO_ADVERTISEMENTS = dict.fromkeys(["intent", *_FIELD_NAMES.values()])
+NO_ADVERTISEMENTS = dict.fromkeys(["intent", *_CODECS_BY_FIELD])
 
 _MAX_CACHED_COUNT = 16 * MAX_SITE_COUNT
 
-_encodings: dict[Hashable, tuple[Advertisement, bytes]] = {}  # by key
-_decodings: dict[type, dict[bytes, Advertisement]] = {value_type: {} for value_type in _FIELD_NAMES}
+# By key: the greatest version, and the last other one, which slower neighbours still send.
+_versions: dict[Hashable, tuple[Advertisement, Advertisement | None]] = {}
+_encodings: dict[int, bytes] = {}  # by the ``id`` of each of those
+
+# A controller's routers report different versions of a key at once, as on both sides of a cut.
+_decode_reported = lru_cache(2 * MAX_SITE_COUNT)(_TypeCodec.decode_content)
 
 
 def add_advertisements(message: Carrier, advertisements: Collection[Advertisement]) -> Carrier:
-    contents: dict[str, list[bytes]] = defaultdict(list)  # by field
+    contents: dict[type, list[bytes]] = defaultdict(list)
     for advertisement in advertisements:
-        if not (field_name := _FIELD_NAMES.get(type(advertisement))):
-            message.intent.extend(encode_intent([advertisement]))
-        elif (cached := _encodings.get(advertisement.key)) and cached[0] is advertisement:
-            contents[field_name].append(cached[1])
+        if content := _encodings.get(id(advertisement)):
+            contents[type(advertisement)].append(content)
+        elif codec := _CODECS.get(type(advertisement)):
+            contents[type(advertisement)].append(codec.encode_value(advertisement))
         else:
-            entry = _get_message_type(type(advertisement))(**vars(advertisement))
-            contents[field_name].append(content := entry.SerializeToString())
-            _cache_encoding(advertisement, content)
-    if contents:
-        message.MergeFromString(_ENCODED_TYPES[type(message)](**contents).SerializeToString())
+            message.intent.extend(encode_intent([advertisement]))
+    is_status = isinstance(message, control_pb2.RouterStatus)
+    encoded = forwarding_pb2.EncodedStatusAdvertisements() if is_status else message
+    for value_type, entries in contents.items():
+        getattr(encoded, _CODECS[value_type].field_name).extend(entries)
+    if is_status and contents:
+        message.MergeFromString(encoded.SerializeToString())
     return message
 
 
 def decode_advertisements(message: Carrier) -> tuple[Advertisement, ...]:
-    """Skip an oversized one, as the database ignores an invalid one."""
-    advertisements: list[Advertisement] = [*decode_intent(message.intent)] if message.intent else []
-    encoded = _ENCODED_TYPES[type(message)].FromString(message.SerializeToString())
-    decode = _decode_reported if isinstance(message, control_pb2.RouterStatus) else _decode_content
-    for field, contents in encoded.ListFields():
-        decodings = _decodings[value_type := _VALUE_TYPES[field.name]]
-        advertisements += [
-            decodings.get(content) or decode(content, value_type)
-            for content in contents
-            if len(content) <= MAX_ADVERTISEMENT_BYTES
-        ]
-    return tuple(advertisements)
+    if isinstance(message, forwarding_pb2.LinkStateUpdate):
+        return _decode_fields(message, message.ListFields(), _TypeCodec.decode_content)
+    encoded = forwarding_pb2.EncodedStatusAdvertisements.FromString(message.SerializeToString())
+    return _decode_fields(message, encoded.ListFields(), _decode_reported)
+
+
+def count_down_links(message: forwarding_pb2.LinkStateUpdate) -> int:
+    entries = map(_CODECS[LinkAdvertisement].parse_content, message.advertisements)
+    return sum(len(entry.down_links) for entry in entries)
 
 
 def decode_advertisement(message: Any, value_type: type[Value]) -> Value:
-    values = ((getattr(message, name), is_tuple) for name, is_tuple in _FIELDS[value_type])
-    return value_type(*(tuple(value) if is_tuple else value for value, is_tuple in values))
+    value: Value = _CODECS[value_type].convert_message(message)
+    return value
 
 
-def _get_message_type(value_type: type) -> Any:
-    return getattr(control_pb2, value_type.__name__)
-
-
-def _decode_content(content: bytes, value_type: type[Advertisement]) -> Advertisement:
-    entry = _get_message_type(value_type).FromString(content)
-    _cache_encoding(advertisement := decode_advertisement(entry, value_type), content)
-    return advertisement
-
-
-# A controller's routers report different versions of a key at once, as on both sides of a cut.
-_decode_reported = lru_cache(2 * MAX_SITE_COUNT)(_decode_content)
+def _decode_fields(
+    message: Carrier,
+    encoded_fields: Iterable[tuple[Any, Any]],
+    decode: Callable[[_TypeCodec, bytes], Advertisement | None],
+) -> tuple[Advertisement, ...]:
+    advertisements: list[Advertisement] = [*decode_intent(message.intent)] if message.intent else []
+    for field, contents in encoded_fields:
+        if codec := _CODECS_BY_FIELD.get(field.name):
+            get_cached = codec.decodings.get
+            entries = [get_cached(content) or decode(codec, content) for content in contents[:]]
+            advertisements += filter(None, entries)
+    return tuple(advertisements)
 
 
 def _cache_encoding(advertisement: Advertisement, content: bytes) -> None:
-    decodings = _decodings[type(advertisement)]
-    if previous := _encodings.get(advertisement.key):
-        decodings.pop(previous[1], None)
-    elif len(_encodings) >= _MAX_CACHED_COUNT:
-        _encodings.clear()
-        for cache in _decodings.values():
-            cache.clear()
-    _encodings[advertisement.key], decodings[content] = (advertisement, content), advertisement
+    key, decodings = advertisement.key, _CODECS[type(advertisement)].decodings
+    if versions := _versions.get(key):
+        greatest, evicted = versions
+        if evicted:
+            decodings.pop(_encodings.pop(id(evicted), b""), None)
+        is_later = is_later_version(advertisement, greatest)
+        _versions[key] = (advertisement, greatest) if is_later else (greatest, advertisement)
+    else:
+        if len(_versions) >= _MAX_CACHED_COUNT:
+            _encodings.clear()
+            _versions.clear()
+            for codec in _CODECS.values():
+                codec.decodings.clear()
+        _versions[key] = advertisement, None
+    _encodings[id(advertisement)], decodings[content] = content, advertisement

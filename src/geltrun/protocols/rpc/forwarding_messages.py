@@ -28,6 +28,7 @@ from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.topology import Topology
 from geltrun.protocols.rpc.advertisement_messages import (
     add_advertisements,
+    count_down_links,
     decode_advertisements,
 )
 from geltrun.protocols.rpc.generated import forwarding_pb2
@@ -120,8 +121,9 @@ def decode_link_state(message: forwarding_pb2.LinkStateUpdate) -> LinkStateUpdat
         # The sender's topology is larger if this router has missed a migration.
         check_count("the update", "advertisements", len(message.advertisements), 0, MAX_SITE_COUNT)
         if message.ByteSize() > 2 * MAX_LINK_COUNT:  # Each down link takes at least a byte.
-            link_end_count = sum(len(entry.down_links) for entry in message.advertisements)
-            check_count("the update", "down links", link_end_count, 0, 2 * MAX_LINK_COUNT)
+            check_count(
+                "the update", "down links", count_down_links(message), 0, 2 * MAX_LINK_COUNT
+            )
         values["advertisements"] = decode_advertisements(message)
     return LinkStateUpdate(**values)
 

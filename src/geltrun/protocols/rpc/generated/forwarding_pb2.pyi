@@ -70,17 +70,17 @@ class LinkStateUpdate(_message.Message):
     RESPONSE_ID_FIELD_NUMBER: _ClassVar[int]
     RESPONDS_IN_STREAM_FIELD_NUMBER: _ClassVar[int]
     IS_SIGNAL_LOST_FIELD_NUMBER: _ClassVar[int]
-    advertisements: _containers.RepeatedCompositeFieldContainer[_control_pb2.LinkAdvertisement]
+    advertisements: _containers.RepeatedScalarFieldContainer[bytes]
     record_sequence: int
     witnessed_sequence: int
     needs_confirmation: bool
     intent: _containers.RepeatedCompositeFieldContainer[_control_pb2.IntentRecord]
     clock_s: float
-    generations: _containers.RepeatedCompositeFieldContainer[_control_pb2.Generation]
-    loan_revocations: _containers.RepeatedCompositeFieldContainer[_control_pb2.LoanRevocation]
-    grant_resets: _containers.RepeatedCompositeFieldContainer[_control_pb2.GrantReset]
-    frozen_shares: _containers.RepeatedCompositeFieldContainer[_control_pb2.FrozenShares]
-    share_records: _containers.RepeatedCompositeFieldContainer[_control_pb2.ShareRecord]
+    generations: _containers.RepeatedScalarFieldContainer[bytes]
+    loan_revocations: _containers.RepeatedScalarFieldContainer[bytes]
+    grant_resets: _containers.RepeatedScalarFieldContainer[bytes]
+    frozen_shares: _containers.RepeatedScalarFieldContainer[bytes]
+    share_records: _containers.RepeatedScalarFieldContainer[bytes]
     is_clock_provisional: bool
     is_overloaded: bool
     clock_vote_s: float
@@ -93,7 +93,7 @@ class LinkStateUpdate(_message.Message):
     response_id: int
     responds_in_stream: bool
     is_signal_lost: bool
-    def __init__(self, advertisements: _Optional[_Iterable[_Union[_control_pb2.LinkAdvertisement, _Mapping]]] = ..., record_sequence: _Optional[int] = ..., witnessed_sequence: _Optional[int] = ..., needs_confirmation: bool = ..., intent: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ..., clock_s: _Optional[float] = ..., generations: _Optional[_Iterable[_Union[_control_pb2.Generation, _Mapping]]] = ..., loan_revocations: _Optional[_Iterable[_Union[_control_pb2.LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[_control_pb2.GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[_control_pb2.FrozenShares, _Mapping]]] = ..., share_records: _Optional[_Iterable[_Union[_control_pb2.ShareRecord, _Mapping]]] = ..., is_clock_provisional: bool = ..., is_overloaded: bool = ..., clock_vote_s: _Optional[float] = ..., clock_voters: _Optional[_Iterable[int]] = ..., is_signal_unknown: bool = ..., settle_duration_s: _Optional[float] = ..., clock_vote_offsets_s: _Optional[_Mapping[int, float]] = ..., lost_sequence: _Optional[int] = ..., request_id: _Optional[int] = ..., response_id: _Optional[int] = ..., responds_in_stream: bool = ..., is_signal_lost: bool = ...) -> None: ...
+    def __init__(self, advertisements: _Optional[_Iterable[bytes]] = ..., record_sequence: _Optional[int] = ..., witnessed_sequence: _Optional[int] = ..., needs_confirmation: bool = ..., intent: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ..., clock_s: _Optional[float] = ..., generations: _Optional[_Iterable[bytes]] = ..., loan_revocations: _Optional[_Iterable[bytes]] = ..., grant_resets: _Optional[_Iterable[bytes]] = ..., frozen_shares: _Optional[_Iterable[bytes]] = ..., share_records: _Optional[_Iterable[bytes]] = ..., is_clock_provisional: bool = ..., is_overloaded: bool = ..., clock_vote_s: _Optional[float] = ..., clock_voters: _Optional[_Iterable[int]] = ..., is_signal_unknown: bool = ..., settle_duration_s: _Optional[float] = ..., clock_vote_offsets_s: _Optional[_Mapping[int, float]] = ..., lost_sequence: _Optional[int] = ..., request_id: _Optional[int] = ..., response_id: _Optional[int] = ..., responds_in_stream: bool = ..., is_signal_lost: bool = ...) -> None: ...
 
 class SiteConditions(_message.Message):
     __slots__ = ("effective_at_s", "offered_gbps", "down_links", "site_count", "has_classes", "reading_time_s", "reading_gbps", "short_reading_time_s", "short_reading_gbps", "share_faults")
@@ -132,22 +132,6 @@ class EmulatedLinkState(_message.Message):
     VECTOR_CLOCK_FIELD_NUMBER: _ClassVar[int]
     vector_clock: bytes
     def __init__(self, vector_clock: _Optional[bytes] = ...) -> None: ...
-
-class EncodedUpdateAdvertisements(_message.Message):
-    __slots__ = ("advertisements", "generations", "loan_revocations", "grant_resets", "frozen_shares", "share_records")
-    ADVERTISEMENTS_FIELD_NUMBER: _ClassVar[int]
-    GENERATIONS_FIELD_NUMBER: _ClassVar[int]
-    LOAN_REVOCATIONS_FIELD_NUMBER: _ClassVar[int]
-    GRANT_RESETS_FIELD_NUMBER: _ClassVar[int]
-    FROZEN_SHARES_FIELD_NUMBER: _ClassVar[int]
-    SHARE_RECORDS_FIELD_NUMBER: _ClassVar[int]
-    advertisements: _containers.RepeatedScalarFieldContainer[bytes]
-    generations: _containers.RepeatedScalarFieldContainer[bytes]
-    loan_revocations: _containers.RepeatedScalarFieldContainer[bytes]
-    grant_resets: _containers.RepeatedScalarFieldContainer[bytes]
-    frozen_shares: _containers.RepeatedScalarFieldContainer[bytes]
-    share_records: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, advertisements: _Optional[_Iterable[bytes]] = ..., generations: _Optional[_Iterable[bytes]] = ..., loan_revocations: _Optional[_Iterable[bytes]] = ..., grant_resets: _Optional[_Iterable[bytes]] = ..., frozen_shares: _Optional[_Iterable[bytes]] = ..., share_records: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class EncodedStatusAdvertisements(_message.Message):
     __slots__ = ("advertisements", "generations", "loan_revocations", "grant_resets", "frozen_shares", "share_records")
