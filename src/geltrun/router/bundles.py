@@ -1,7 +1,7 @@
 """A router's bundles, and which of their members it can rely on. No I/O."""
 
-from collections import Counter
 from collections.abc import Collection, Iterable
+from functools import lru_cache
 
 import numpy as np
 
@@ -21,10 +21,17 @@ def find_bundles(topology: Topology, router: int) -> dict[int, frozenset[int]]:
 
 def find_partial_failures(topology: Topology, down_links: Iterable[int]) -> set[int]:
     """Return the ``down_links`` whose bundle has other members, which their load can overload."""
-    links = [link for link in set(down_links) if 0 <= link < topology.link_count]
-    bundles = list(map(topology.link_bundle.item, links))
-    down_counts, get_size = Counter(bundles), topology.bundle_link_count.item
-    return {link for link, b in zip(links, bundles, strict=True) if down_counts[b] < get_size(b)}
+    if not (members := _find_shared_links(topology).intersection(down_links)):
+        return set()
+    bundles = topology.link_bundle.take(links := np.fromiter(members, np.intp, len(members)))
+    is_partial = np.bincount(bundles).take(bundles) < topology.bundle_link_count.take(bundles)
+    return set(links[is_partial].tolist())
+
+
+@lru_cache(maxsize=4)
+def _find_shared_links(topology: Topology) -> frozenset[int]:
+    """Return the members of the bundles that have several."""
+    return frozenset(np.flatnonzero(topology.bundle_link_count[topology.link_bundle] > 1).tolist())
 
 
 def find_unverified_links(

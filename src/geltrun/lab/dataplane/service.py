@@ -8,9 +8,10 @@ import asyncio
 import math
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
+from google.protobuf.unknown_fields import UnknownFieldSet
 
 from geltrun.clock import node_clock
 from geltrun.lab.dataplane.emulated import EmulatedDataPlane
@@ -138,7 +139,11 @@ class EmulatedRouterService(RouterService):
         return message
 
     def _merge_vector_clock(self, message: forwarding_pb2.LinkStateUpdate) -> None:
-        suffix = forwarding_pb2.EmulatedLinkState.FromString(message.SerializeToString())
+        suffix = forwarding_pb2.EmulatedLinkState()
+        fields: Any = UnknownFieldSet(message)  # Parsing it again would copy every advertisement.
+        for field in fields:
+            if field.field_number == suffix.VECTOR_CLOCK_FIELD_NUMBER and type(field.data) is bytes:
+                suffix.vector_clock = field.data
         self._data_plane.forwarder.merge_vector_clock(unpack_array(suffix, "vector_clock", INT64))
 
     async def _run_streams(self, adjacency: Adjacency, client: ForwardingClient) -> None:

@@ -120,7 +120,8 @@ def decode_link_state(message: forwarding_pb2.LinkStateUpdate) -> LinkStateUpdat
     if has_advertisements:
         # The sender's topology is larger if this router has missed a migration.
         check_count("the update", "advertisements", len(message.advertisements), 0, MAX_SITE_COUNT)
-        if message.ByteSize() > 2 * MAX_LINK_COUNT:  # Each down link takes at least a byte.
+        # Each down link takes at least a byte.
+        if sum(map(len, message.advertisements[:])) > 2 * MAX_LINK_COUNT:
             check_count(
                 "the update", "down links", count_down_links(message), 0, 2 * MAX_LINK_COUNT
             )
