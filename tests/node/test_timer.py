@@ -34,3 +34,13 @@ async def test_waiting_for_a_past_deadline_lets_other_tasks_run():
     asyncio.get_running_loop().call_soon(has_run.set)
     await DeadlineTimer().wait_until(-math.inf)
     assert has_run.is_set()
+
+
+@run_in_event_loop
+async def test_a_poll_ends_the_wait_and_keeps_a_later_deadline():
+    timer, now_s = DeadlineTimer(), node_clock.read_time()
+    task = asyncio.create_task(timer.wait_until(math.inf, poll_at_s=now_s + 0.05))
+    await asyncio.sleep(0)
+    timer.limit_deadline(now_s + 1000)
+    await task
+    assert timer.deadline_s == now_s + 1000

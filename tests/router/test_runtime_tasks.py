@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import defaultdict
 from dataclasses import replace
 
 import grpc
@@ -15,6 +16,8 @@ from geltrun.node.frames.channel import _GrpcClient
 from geltrun.node.frames.connection import CallHeader
 from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.router.data_plane import DataPlane
+from geltrun.router.runtime import RouterRuntime
+from geltrun.router.sequencer import Sequencer
 from geltrun.router.service import RouterService
 from tests.router.loopback_cluster import LoopbackCluster, run_in_event_loop
 from tests.topologies import build_topology
@@ -92,3 +95,26 @@ async def test_failure_of_a_controllers_background_task_ends_the_controller(tmp_
     context = LoopbackCluster(tmp_path, [])._build_context("controller-0")
     with pytest.RaisesGroup(pytest.RaisesExc(ValueError, match="the task has failed")):
         await serve_controller(context)
+
+
+@run_in_event_loop
+async def test_a_poll_without_an_input_or_a_deadline_does_not_advance_the_core(
+    tmp_path, monkeypatch
+):
+    poll_neighbours, advance = RouterRuntime._poll_neighbours, Sequencer.advance
+    calls = defaultdict(str)  # by sequencer
+
+    def record_poll(runtime, now_s):
+        calls[runtime._sequencer] += "poll "
+        return poll_neighbours(runtime, now_s)
+
+    def record_advance(sequencer, *arguments):
+        calls[sequencer] += "advance "
+        return advance(sequencer, *arguments)
+
+    monkeypatch.setattr(RouterRuntime, "_poll_neighbours", record_poll)
+    monkeypatch.setattr(Sequencer, "advance", record_advance)
+    async with LoopbackCluster(tmp_path, [f"router-{site}" for site in range(4)]) as cluster:
+        await cluster.wait_for_state(
+            "router-0", lambda _: any("poll poll" in each for each in calls.values())
+        )

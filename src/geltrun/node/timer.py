@@ -42,14 +42,18 @@ class DeadlineTimer:
     """Moving the deadline does not wake the task that waits for it."""
 
     def __init__(self) -> None:
-        self.deadline_s = -math.inf
+        self.deadline_s, self._poll_at_s = -math.inf, math.inf
         self._expiry: asyncio.Future[None] | None = None
         # It stays set while a task is woken early, since that task often waits for it again.
         self._handle: asyncio.TimerHandle | None = None
         self._handle_due_s = math.inf  # on the monotonic clock
 
-    async def wait_until(self, deadline_s: float) -> None:
-        """Other tasks run first, even if ``deadline_s`` has passed."""
+    async def wait_until(self, deadline_s: float, poll_at_s: float = math.inf) -> None:
+        """Other tasks run first, even if ``deadline_s`` has passed.
+
+        The wait also ends at ``poll_at_s``. The attribute ``deadline_s`` does not include it.
+        """
+        self._poll_at_s = poll_at_s
         self._expiry = expiry = asyncio.get_running_loop().create_future()
         self.set_deadline(deadline_s)
         await (asyncio.sleep(0) if expiry.done() else expiry)
@@ -59,7 +63,7 @@ class DeadlineTimer:
             self.set_deadline(deadline_s)
 
     def set_deadline(self, deadline_s: float) -> None:
-        self.deadline_s = deadline_s
+        self.deadline_s, deadline_s = deadline_s, min(deadline_s, self._poll_at_s)
         if deadline_s == -math.inf or (delay_s := deadline_s - node_clock.read_time()) <= 0:
             self._wake_task()
         elif not abs((due_s := time.monotonic() + delay_s) - self._handle_due_s) < MAX_DRIFT_S:

@@ -238,6 +238,7 @@ class RouterRuntime:
         elif update.witnessed_sequence == confirmed_sequence:
             # No reply waits for it, so the next poll publishes any other consequence.
             synchronizer.record_update(neighbour, update, node_clock.read_time())
+            self._sequencer.needs_advance = True
             if update.needs_confirmation:
                 self._send_link_state()
         else:
@@ -342,22 +343,40 @@ class RouterRuntime:
     async def _run_timers(self) -> None:
         woken_at_s = poll_at_s = math.inf
         while True:
-            now_s = self._read_clock()
-            probe_delay_s = self._overload.record_wakeup(time.monotonic(), time.thread_time())
+            now_s = self._sequencer.poll_clock(cpu_s := time.thread_time())
+            probe_delay_s = self._overload.record_wakeup(time.monotonic(), cpu_s)
             self._sequencer.is_overloaded = self._overload.is_overloaded
             self._flooder.overload_ratio = self._overload.overload_ratio
             if not 0 < poll_at_s - now_s <= MAX_READING_INTERVAL_S:
                 poll_at_s = now_s + min(self._poll_neighbours(now_s), probe_delay_s)
-            self._update_own_links(now_s)
-            if self._sequencer.get_share_deadline() <= now_s < self._get_merge_deadline():
-                self._publish_changes(now_s, defers_shares=False)
-            elif (now_s := self._merge_link_state(now_s)) >= self._sequencer.get_share_deadline():
-                await asyncio.sleep(0)  # Hellos, link state and replies are sent first.
-                self._publish_changes(now_s := self._read_clock(), defers_shares=False)
-            wake_at_s = min(self._get_next_deadline(), poll_at_s)
+            deadline_s = self._timer.deadline_s
+            if self._is_idle(now_s):
+                now_s = node_clock.read_time()
+            else:
+                now_s, deadline_s = await self._run_due_work(), self._get_next_deadline()
             self._log_delay(woken_at_s, now_s)  # The process can also be paused while it runs.
-            await self._timer.wait_until(wake_at_s)
-            self._log_delay(max(wake_at_s, now_s), woken_at_s := node_clock.read_time())
+            await self._timer.wait_until(deadline_s, poll_at_s)
+            due_at_s = max(min(deadline_s, poll_at_s), now_s)
+            self._log_delay(due_at_s, woken_at_s := node_clock.read_time())
+
+    def _is_idle(self, now_s: float) -> bool:
+        """Return whether ``Sequencer.advance`` would have no effect, as at most polls."""
+        return (
+            now_s < self._timer.deadline_s
+            and not self._sequencer.needs_advance
+            and self._synchronizer.is_synchronized
+            and self._find_own_down_links() == self._own_down_links
+        )
+
+    async def _run_due_work(self) -> float:
+        """Return the last reading of the clock."""
+        self._update_own_links(now_s := self._read_clock())
+        if self._sequencer.get_share_deadline() <= now_s < self._get_merge_deadline():
+            self._publish_changes(now_s, defers_shares=False)
+        elif (now_s := self._merge_link_state(now_s)) >= self._sequencer.get_share_deadline():
+            await asyncio.sleep(0)  # Hellos, link state and replies are sent first.
+            self._publish_changes(now_s := self._read_clock(), defers_shares=False)
+        return now_s
 
     async def _run_flooding(self) -> None:
         while True:
@@ -448,10 +467,12 @@ class RouterRuntime:
         intervals_s = (each.liveness.get_poll_interval() for each in self.adjacencies.values())
         return min([MAX_READING_INTERVAL_S, *intervals_s])
 
+    def _find_own_down_links(self) -> frozenset[int]:
+        expired = [each.links for each in self.adjacencies.values() if not each.is_up]
+        return self._signalless_links.union(*expired)
+
     def _update_own_links(self, now_s: float) -> None:
-        expired = (each.links for each in self.adjacencies.values() if not each.is_up)
-        down_links = self._signalless_links.union(*expired)
-        if down_links != self._own_down_links:
+        if (down_links := self._find_own_down_links()) != self._own_down_links:
             self._own_down_links = down_links
             self._core.set_down_links(down_links, now_s)
         has_link = any(not each.links <= down_links for each in self.adjacencies.values())

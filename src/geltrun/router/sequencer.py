@@ -89,6 +89,7 @@ class Sequencer:
         self.steps = StepDetector(router.settings)
         self._share_inbox: dict[object, ShareMessage] = {}
         self.is_overloaded = False  # set by the adapter
+        self.needs_advance = False  # an input awaits ``advance``; the adapter may set it too
         self._desired_state: DesiredState | None = None
         self.gate: DeviceGate | None = None
         if has_gate:
@@ -100,9 +101,20 @@ class Sequencer:
 
     def observe_clock(self, cpu_s: float) -> float:
         """Return the node clock, after any correction. ``cpu_s`` is this thread's CPU time."""
+        self._advance_shares(now_s := self.poll_clock(cpu_s))
+        return now_s
+
+    def poll_clock(self, cpu_s: float) -> float:
+        """Replace ``observe_clock`` where no input follows. It can set ``needs_advance``."""
         clock, synchronizer = self._clock, self._synchronizer
         synchronizer.compare_wall_clock(clock.read_wall_offset(), clock.read_time())
+        if (
+            synchronizer.clocks.is_provisional
+            or synchronizer.clocks.get_announcement_time() < math.inf
+        ):
+            self.needs_advance = True
         if step_s := synchronizer.clocks.correction_s:
+            self.needs_advance = True
             clock.correct_offset(step_s)
             self._router.record_clock_step(step_s, clock.read_time())
             if self.gate:
@@ -110,8 +122,8 @@ class Sequencer:
         now_s = clock.read_time()
         is_pause = self._pause_detector.detect_pause(clock.read_boot_clock(), cpu_s)
         if is_pause and now_s > self._router.settings.epoch_s:
+            self.needs_advance = True
             self._router.record_pause(now_s)
-        self._advance_shares(now_s)
         return now_s
 
     def submit_request(self, request: RouterRequest, send_reply: SendReply) -> None:
@@ -155,7 +167,11 @@ class Sequencer:
         }
         if not last:
             last = DesiredState(policer_share=share, **values)
-        changes = {name: value for name, value in values.items() if value != getattr(last, name)}
+        changes = {  # Comparing a set with itself would visit all of its links.
+            name: value
+            for name, value in values.items()
+            if value is not (previous := getattr(last, name)) and value != previous
+        }
         if changes or last.policer_share is not share:
             last = replace(last, policer_share=share, **changes)
         self._desired_state = last
@@ -206,6 +222,7 @@ class Sequencer:
 
     def advance(self, now_s: float, defers_shares: bool = False) -> Output:
         """With ``defers_shares``, only what safety needs is done for the shares."""
+        self.needs_advance = False
         self._router.advance(now_s)
         record, self._start_at_s = None, math.inf
         if self._write is None:
