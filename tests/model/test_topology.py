@@ -85,3 +85,11 @@ def test_a_failed_group_fails_all_its_links(topology):
     demands = api.build_demands(topology, {("a", "b"): 90, ("a", "c"): 10})
     summary = api.plan_traffic(topology, demands, down_groups=["river"]).summary
     assert (summary.carried_gbps, summary.unreachable_gbps) == pytest.approx((60, 10))
+
+
+def test_callers_with_one_set_of_down_links_get_separate_capacity_arrays():
+    topology, links = build_topology([(0, 1, 10, 1), (0, 1, 30, 1), (1, 2, 5, 1)]), frozenset({1})
+    topology.compute_arc_capacity(links)[:] = 0.0
+    assert topology.compute_arc_capacity(links).tolist() == [10, 10, 5, 5]
+    assert topology.select_known_links(links) is links
+    assert topology.select_known_links(links | {3}) == links

@@ -159,15 +159,27 @@ class Topology:
 
     def compute_link_capacity(self, down_links: Collection[int] = ()) -> FloatArray:
         """Return live capacity in Gbps by [link, direction], ordered as ``link_arcs``."""
-        capacity_gbps = np.column_stack([self.link_capacity_gbps] * 2)
+        capacity_gbps = self.link_capacity_gbps.repeat(2).reshape(-1, 2)
         if reverse_gbps := self.reverse_capacity_gbps:
             capacity_gbps[list(reverse_gbps), 1] = list(reverse_gbps.values())
-        capacity_gbps[list(down_links)] = 0.0
+        capacity_gbps[np.fromiter(down_links, np.intp, len(down_links))] = 0.0
         return capacity_gbps
 
     def compute_arc_capacity(self, down_links: Collection[int] = ()) -> FloatArray:
-        """Return each arc's live capacity in Gbps."""
+        """Return each arc's live capacity in Gbps.
+
+        One change of link state has several callers, so the result for a ``frozenset`` is cached.
+        """
+        if isinstance(down_links, frozenset):
+            return _compute_arc_capacity(self, down_links).copy()
         return self._sum_by_arc(self.compute_link_capacity(down_links))
+
+    def select_known_links(self, links: Collection[int]) -> frozenset[int]:
+        """Drop the links that only a later topology has. A ``frozenset`` without any is reused."""
+        links, link_count = frozenset(links), self.link_count
+        if _find_max_link(links) < link_count:
+            return links
+        return frozenset(link for link in links if link < link_count)
 
     def find_connecting_arcs(self, down_links: Collection[int] = ()) -> BoolArray:
         """Return for each arc whether its bundle has live capacity in either direction."""
@@ -368,6 +380,16 @@ class Topology:
 
 
 @lru_cache(maxsize=4)
+def _compute_arc_capacity(topology: Topology, down_links: frozenset[int]) -> FloatArray:
+    return topology.compute_arc_capacity(tuple(down_links))
+
+
+@lru_cache(maxsize=4)
+def _find_max_link(links: frozenset[int]) -> int:
+    return max(links, default=-1)
+
+
+@lru_cache(maxsize=4)
 def _find_components(topology: Topology, is_bundle_usable: bytes) -> IntArray:
     ends = topology.arc_tail.reshape(-1, 2).compress(np.frombuffer(is_bundle_usable, bool), axis=0)
     first, second = ends.T.astype(np.intp, order="C")
@@ -379,6 +401,11 @@ def _find_components(topology: Topology, is_bundle_usable: bytes) -> IntArray:
         first, second = component.take(first), component.take(second)
         first, second = first[is_crossing := first != second], second[is_crossing]
     return component
+
+
+def add_links(links: frozenset[int], other_links: Collection[int]) -> frozenset[int]:
+    """Return the union; ``links`` itself if nothing is added, which a cache finds faster."""
+    return links.union(other_links) if other_links else links
 
 
 def list_member_names(members: dict[str, tuple[int, ...]], count: int) -> list[tuple[str, ...]]:

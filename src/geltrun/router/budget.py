@@ -1,6 +1,6 @@
 """How much one routing may send on each arc of its paths, by the shares and the link state."""
 
-from functools import cached_property, lru_cache
+from functools import cached_property
 
 import numpy as np
 
@@ -15,10 +15,6 @@ from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 
 # Absorbs the rounding error of summing the loads of many headends.
 BUDGET_FRACTION = 1 - 1e-12
-
-
-# Successive plans mostly see the same links. No caller modifies the result.
-_compute_capacity = lru_cache(maxsize=1)(migration.compute_usable_capacity)
 
 
 class RoutingBudget:
@@ -93,7 +89,9 @@ class RoutingBudget:
         if (key := (deployment_id, links, drains)) == self._links_key:
             return
         self._links_key, arcs = key, self.fitter.arcs
-        capacity_gbps = _compute_capacity(self.config, deployment_id, *links)
+        capacity_gbps = migration.compute_usable_capacity(
+            self.config, deployment_id, unusable_links, links[1]
+        )
         ceilings = migration.select_network(self.config, deployment_id).arc_ceilings
         hard_ceiling, self.soft_fraction = self.fitter.select_ceilings(ceilings)
         self.capacity_gbps = hard_ceiling * capacity_gbps.take(arcs)
@@ -104,17 +102,13 @@ class RoutingBudget:
             width_gbps[arcs] = self.capacity_gbps * (width_gbps[arcs] if is_budgeted else 1.0)
             inputs = self._topology, self.config.router, self.fitter.policies.paths, width_gbps
             self.capacity_gbps[drains.find_closed_arcs(*inputs).take(arcs)] = 0.0
-        self.latency_ms = self.fitter.compute_latency(links[0])
+        self.latency_ms = self.fitter.compute_latency(unusable_links)
 
     def compute_budget(self) -> FloatArray:
         """Return it in Gbps, by the ``arcs`` of ``fitter``."""
         fraction = np.concatenate([self._fraction, [0.0]]).take(self._arc_entry)
         budget_gbps: FloatArray = fraction * self.capacity_gbps * BUDGET_FRACTION
         return budget_gbps
-
-    @cached_property
-    def _bundles(self) -> frozenset[int]:
-        return frozenset((self.fitter.arcs // 2).tolist())
 
     def _find_excluded_arcs(self) -> BoolArray:
         """Return which ``arcs`` a policy uses although the active deployment excludes them for it.
@@ -126,9 +120,14 @@ class RoutingBudget:
         return np.isin(self.fitter.arcs, table.paths.arc[hops])
 
     def _select_own_links(self, links: frozenset[int]) -> frozenset[int]:
-        """During a migration, the link state can name links of a later topology."""
-        bundle = self._topology.link_bundle
-        return frozenset(e for e in links if e < len(bundle) and bundle.item(e) in self._bundles)
+        return links and links & self._own_links
+
+    @cached_property
+    def _own_links(self) -> frozenset[int]:
+        """The members of the bundles that the routing's paths cross."""
+        is_own = np.zeros(self._topology.arc_count // 2, bool)
+        is_own[self.fitter.arcs // 2] = True
+        return frozenset(np.flatnonzero(is_own.take(self._topology.link_bundle)).tolist())
 
 
 def _find_entries(sorted_arcs: IntArray, arcs: IntArray) -> IntArray:

@@ -37,6 +37,7 @@ from geltrun.model.plan import (
 )
 from geltrun.model.settings import TIMER_LATENESS, ClusterSettings, Mode
 from geltrun.model.shares import RouterShares
+from geltrun.model.topology import add_links
 from geltrun.model.traffic import SHORT_READING_S
 from geltrun.router import migration
 from geltrun.router.budget import RoutingBudget
@@ -258,7 +259,7 @@ class Forwarding:
         budget.set_shares(inputs.shares, inputs.delayed_routers, inputs.now_s)
         budget.set_links(
             (self.get_leased_plan() or inputs.config).deployment_id,
-            inputs.link_state.down_links | self.get_avoided_links(),
+            add_links(inputs.link_state.down_links, self.get_avoided_links()),
             inputs.link_state.unverified_links,
             self._build_drains(),
             self._settings.mode is Mode.BUDGETED,

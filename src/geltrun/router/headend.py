@@ -120,10 +120,11 @@ class PolicyFitter:
             return np.zeros(len(self.arcs))
         topology = network.topology
         # During a migration, the link state can name links of a later topology.
-        if network.has_classes and (
-            links := [e for e in unusable_links if e < topology.link_count]
-        ):
-            return topology.compute_arc_max_latency(links).take(self.arcs)
+        if network.has_classes and (links := topology.select_known_links(unusable_links)):
+            arcs = topology.link_arcs[np.fromiter(links, np.intp, len(links)), 0]
+            # No traffic crosses a bundle without live members, so its latency does not matter.
+            if topology.find_connecting_arcs(links).take(arcs).any():
+                return topology.compute_arc_max_latency(links).take(self.arcs)
         return network.routing_latency_ms.take(self.arcs)
 
     def compute_limit_load(self, policies: PolicyTable) -> FloatArray:

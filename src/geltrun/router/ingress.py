@@ -6,7 +6,7 @@ from geltrun.model.arrays import resize_with_zeros
 from geltrun.model.ingress import IngressState, find_routers_with_exit
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.plan import Plan, PolicyTable
-from geltrun.model.topology import Topology
+from geltrun.model.topology import Topology, add_links
 
 
 def can_carry_ingress(
@@ -20,8 +20,8 @@ def can_carry_ingress(
     if policies.is_idle:
         return False
     arc_count = max(topology.arc_count, int(policies.paths.arc.max(initial=0)) + 1)
-    links = [link for link in unusable_links if link < topology.link_count]
-    capacity_gbps = resize_with_zeros(topology.compute_arc_capacity(links), arc_count)
+    capacity_gbps = topology.compute_arc_capacity(topology.select_known_links(unusable_links))
+    capacity_gbps = resize_with_zeros(capacity_gbps, arc_count)
     return bool(policies.paths.compute_path_minimum(capacity_gbps).any())
 
 
@@ -53,13 +53,13 @@ class IngressAnnouncement:
             return IngressState.READY
         if has_policies and (link_state is not self._link_state or plan is not self._plan):
             self._link_state, self._plan = link_state, plan
-            links = link_state.down_links | link_state.drained_links
+            links = add_links(link_state.down_links, link_state.drained_links)
             site = topology.router_site.item(self._router)
             self._can_forward = self._router in find_routers_with_exit(
                 topology, site, links, link_state.withdrawn_routers
             )
             if plan and self._can_forward:
-                links = link_state.down_links.union(plan.drained_links)
+                links = add_links(link_state.down_links, plan.drained_links)
                 self._can_forward = can_carry_ingress(plan.routing.policies, topology, links)
         return IngressState.READY if has_policies and self._can_forward else IngressState.UNREADY
 

@@ -148,7 +148,7 @@ def compute_usable_capacity(
     computed for it.
     """
     other, topology = config.other or config, select_network(config, deployment_id).topology
-    known_links = [link for link in unusable_links if link < topology.link_count]
+    known_links = topology.select_known_links(unusable_links)
     capacity_gbps = topology.compute_arc_capacity(known_links)
     if links := [link for link in unverified_links if link < topology.link_count]:
         link_gbps = topology.compute_link_capacity(known_links)[links]
