@@ -77,7 +77,7 @@ class NodeContext:
         )
         entries = entries | {
             name: entry
-            for name, entry in read_inventory(path).entries.items()
+            for name, entry in read_inventory(path, is_shared=True).entries.items()
             if entry != entries.get(name)
             if name not in entries or catalog.is_added_router(NodeId.from_name(name))
             if entry.is_loopback or not self.connector.is_loopback_only

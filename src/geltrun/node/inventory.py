@@ -109,5 +109,5 @@ def get_node_slice(network: Network, node: NodeId) -> int:
     return int(network.router_slice[node.index]) if node.role is Role.ROUTER else node.index
 
 
-def read_inventory(path: Path) -> Inventory:
-    return read_json(path, Inventory)
+def read_inventory(path: Path, is_shared: bool = False) -> Inventory:
+    return read_json(path, Inventory, is_shared)

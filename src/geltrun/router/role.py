@@ -3,20 +3,25 @@
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
+from functools import cached_property, partial
 
+from geltrun.model.codec import decode_value, encode_value
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.migration import LoadedDeployments
+from geltrun.model.topology import Topology
 from geltrun.node.context import NodeContext
 from geltrun.node.entry import NodeOptions, Serve, initialize_store
-from geltrun.node.inventory import get_node_slice
+from geltrun.node.inventory import get_node_slice, read_inventory
 from geltrun.protocols.rpc.deployment_files import fetch_active_id, fetch_deployment
 from geltrun.protocols.rpc.deployment_repair import repair_first_deployment
 from geltrun.router.core import build_initial_record
+from geltrun.router.lease import RouterRecord
 from geltrun.router.native.loader import load_kernels
 from geltrun.router.service import RouterService, read_usable_config
 from geltrun.storage.deployment import read_network
+from geltrun.storage.run_directory import RunDirectory
 from geltrun.storage.selection import DeploymentCatalog, list_mirrors
+from geltrun.te.latency import compute_sample_latency
 
 
 def load_router(
@@ -38,6 +43,18 @@ def load_router(
     locked_at_monotonic_s = time.monotonic()
     load_kernels()
     return serve_router
+
+
+def preload_inputs(directory: RunDirectory) -> None:
+    """Fill the caches that are keyed by a file's content. A start still reads and checks each."""
+    directory.read_manifest()
+    read_inventory(directory.inventory_path, is_shared=True)
+    topology = read_network(directory.deployment_directory).topology
+    for name, attribute in vars(Topology).items():
+        if isinstance(attribute, cached_property):
+            getattr(topology, name)
+    compute_sample_latency(topology)
+    decode_value(encode_value(RouterRecord(0)), RouterRecord)  # msgspec compiles the types once.
 
 
 async def _fetch_selection(context: NodeContext, catalog: DeploymentCatalog) -> None:

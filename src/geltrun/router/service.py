@@ -319,11 +319,11 @@ class RouterService:
 
     async def _restore_step(self) -> None:
         """Flood the copy of the last step, which any later step supersedes."""
-        if DEPLOYMENT_KEY in select_latest(self._runtime.get_operational_state().records):
-            return
         with suppress(InputError):  # The copy, or the first deployment, is damaged.
             if record := self._catalog.read_mirrored_step(self._cluster_id, self._context.node):
-                self._receive_step(record)
+                saved_records = self._runtime.get_operational_state().records
+                if DEPLOYMENT_KEY not in select_latest(saved_records):
+                    self._receive_step(record)
 
     def _receive_step(self, record: IntentRecord) -> None:
         nonce = self._runtime.get_operational_state().boot_nonce

@@ -8,6 +8,7 @@ import hashlib
 import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
 from typing import TypeVar
 
@@ -108,7 +109,7 @@ def read_manifest(directory: Path) -> Manifest:
 
 
 def read_network(directory: Path) -> Network:
-    return _PartReader(directory).read_part("network", Network)
+    return _PartReader(directory).read_network()
 
 
 def read_router_config(directory: Path, router: int, substitute: bytes = b"") -> RouterConfig:
@@ -118,7 +119,7 @@ def read_router_config(directory: Path, router: int, substitute: bytes = b"") ->
         router_part = decode_value(zstandard.decompress(substitute), _RouterPart)
     else:
         router_part = reader.read_part(f"router-{router}", _RouterPart)
-    network = reader.read_part("network", Network)
+    network = reader.read_network()
     return RouterConfig(
         reader.manifest.deployment_id,
         network,
@@ -176,6 +177,13 @@ class _PartReader:
         self.manifest = read_manifest(directory)
 
     def read_part(self, part_name: str, part_type: type[Part]) -> Part:
+        return decode_value(zstandard.decompress(self._read_content(part_name)), part_type)
+
+    def read_network(self) -> Network:
+        """Files of equal content give one object, whose derived arrays are then computed once."""
+        return _decode_network(self._read_content("network"))
+
+    def _read_content(self, part_name: str) -> bytes:
         path = self.directory / (part_name + PART_SUFFIX)
         if path.name not in self.manifest.file_sha256:
             raise InputError(
@@ -188,7 +196,12 @@ class _PartReader:
                 f"{path} does not match its checksum in {MANIFEST_NAME}: "
                 "it is damaged or belongs to another deployment"
             )
-        return decode_value(zstandard.decompress(content), part_type)
+        return content
+
+
+@lru_cache(maxsize=2)
+def _decode_network(content: bytes) -> Network:
+    return decode_value(zstandard.decompress(content), Network)
 
 
 def _split_into_parts(deployment: Deployment) -> Iterator[tuple[str, object]]:

@@ -37,11 +37,15 @@ def compute_latency_cost(network: Network, mean_path_cost: float) -> FloatArray:
     return mean_path_cost * np.where(latency > limit, limit * (2 - limit / latency), latency)
 
 
+@lru_cache(maxsize=2)
 def compute_sample_latency(topology: Topology) -> FloatArray:
     """Return the lowest ``latency_ms[sample router, router]``; inf where there is no path."""
     routers = np.arange(topology.router_count)
     sample = routers[:: max(len(routers) // _SAMPLE_ROUTER_COUNT, 1)]
-    return np.array([compute_distances_from(topology, topology.arc_latency_ms, s) for s in sample])
+    rows = [compute_distances_from(topology, topology.arc_latency_ms, each) for each in sample]
+    latency_ms = np.array(rows)
+    latency_ms.flags.writeable = False  # every caller receives this array
+    return latency_ms
 
 
 def compute_distances_from(topology: Topology, arc_cost: FloatArray, source: int) -> FloatArray:

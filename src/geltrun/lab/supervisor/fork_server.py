@@ -3,22 +3,25 @@
 ``multiprocessing``'s fork server needs a temporary directory, a working directory and writable
 standard streams for each start, and reports its own exit as that of every child.
 
-A request is a process group ID, a role and two descriptors: the child's connection to the
-supervisor, and its ``CompletionFlag``. On that connection the child sends its process ID, receives
-a ``NodeJob``, sends None once it has loaded, and sends the error's text if it fails.
+A request is a process group ID, a role and three descriptors: the child's connection to the
+supervisor, its ``CompletionFlag``, and a file with its pickled ``Cluster``. On that connection the
+child sends its process ID, receives a ``NodeJob``, sends None once it has loaded, and sends the
+error's text if it fails.
 """
 
 import gc
 import logging
 import os
+import pickle
 import signal
 import socket
 import threading
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass
-from functools import cache
+from dataclasses import dataclass, replace
+from functools import lru_cache
 from multiprocessing.connection import Connection
+from typing import NamedTuple
 
 import psutil
 
@@ -26,11 +29,13 @@ from geltrun.lab.supervisor.host_faults import HostFaults
 from geltrun.lab.supervisor.priorities import ROUTER_NICENESS, START_NICENESS
 from geltrun.lab.supervisor.roles import RoleLoader, preload_role
 from geltrun.model.errors import InputError, RunError
-from geltrun.model.node import Role
+from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.node.child_processes import start_parent_thread
 from geltrun.node.entry import NodeCrashError, NodeOptions, is_before_first_cycle, run_node
+from geltrun.node.inventory import Inventory
 from geltrun.storage.background_log import CompletionFlag
+from geltrun.storage.run_directory import RunDirectory
 
 NODE_LOG_NAME = "node.log"
 START_DURATION_S = 6.0
@@ -40,9 +45,17 @@ MAX_ERROR_LENGTH = 2000
 logger = logging.getLogger(__name__)
 
 
+class Cluster(NamedTuple):
+    """The large fields of ``NodeOptions``. The server unpickles them once for all its children."""
+
+    directory: RunDirectory
+    inventory: Inventory
+    unix_peers: frozenset[NodeId]
+
+
 @dataclass(frozen=True)
 class NodeJob:
-    options: NodeOptions
+    options: NodeOptions  # A child replaces the fields of its ``Cluster``.
     load_role: RoleLoader
     faults: Sequence[Fault]
     waits_for_start: bool  # Once loaded, the node serves only after another message.
@@ -57,29 +70,35 @@ def serve_fork_requests(descriptor: int) -> None:
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
     with socket.socket(fileno=descriptor) as requests:
         while True:
-            request, descriptors, _, _ = socket.recv_fds(requests, MAX_REQUEST_BYTES, 2)
+            request, descriptors, _, _ = socket.recv_fds(requests, MAX_REQUEST_BYTES, 3)
             if not request:
                 return
             group_id, role = request.decode().split()
-            _preload_once(Role(role))
+            file = descriptors.pop()
+            cluster = _preload_once(Role(role), os.pread(file, os.fstat(file).st_size, 0))
+            os.close(file)
             if os.fork() == 0:
                 try:
                     requests.close()
-                    os._exit(_run_child(int(group_id), *descriptors))
+                    os._exit(_run_child(int(group_id), cluster, *descriptors))
                 finally:
                     os._exit(1)
             for each in descriptors:
                 os.close(each)
 
 
-@cache
-def _preload_once(role: Role) -> None:
+@lru_cache(maxsize=len(Role))
+def _preload_once(role: Role, pickled_cluster: bytes) -> Cluster:
+    cluster: Cluster = pickle.loads(pickled_cluster)
     with suppress(Exception):  # The child loads it again, and reports the error.
-        preload_role(role)
+        preload_role(role, cluster.directory)
     gc.freeze()  # A collection in a child would write to every inherited object and copy its page.
+    return cluster
 
 
-def _run_child(group_id: int, connection_descriptor: int, flag_descriptor: int) -> int:
+def _run_child(
+    group_id: int, cluster: Cluster, connection_descriptor: int, flag_descriptor: int
+) -> int:
     """Return the exit status."""
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -88,6 +107,7 @@ def _run_child(group_id: int, connection_descriptor: int, flag_descriptor: int) 
     connection = Connection(connection_descriptor)
     connection.send(os.getpid())
     job: NodeJob = connection.recv()
+    job = replace(job, options=replace(job.options, **cluster._asdict()))
     try:
         _run_job(job, connection, CompletionFlag(flag_descriptor))
     except Exception as error:

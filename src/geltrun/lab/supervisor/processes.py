@@ -3,6 +3,7 @@
 import asyncio
 import multiprocessing
 import os
+import pickle
 import secrets
 import socket
 import subprocess
@@ -10,13 +11,14 @@ import sys
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
+from dataclasses import replace
 from multiprocessing.connection import Connection
 from pathlib import Path
 
 import psutil
 
 from geltrun.lab.supervisor.fork_server import NODE_LOG_NAME as NODE_LOG_NAME
-from geltrun.lab.supervisor.fork_server import NodeJob
+from geltrun.lab.supervisor.fork_server import Cluster, NodeJob
 from geltrun.lab.supervisor.priorities import ROUTER_NICENESS
 from geltrun.lab.supervisor.roles import RoleLoader, load_emulated_role
 from geltrun.model.errors import RunError
@@ -25,6 +27,7 @@ from geltrun.model.scenario import Fault
 from geltrun.model.shares import ClassPriority
 from geltrun.node.entry import NodeOptions
 from geltrun.node.frames.sockets import listen_unix
+from geltrun.node.inventory import Inventory
 from geltrun.node.peer_process import PeerProcess
 from geltrun.storage.background_log import CompletionFlag
 from geltrun.storage.run_directory import NODE_LOCK_NAME
@@ -152,7 +155,10 @@ class ProcessGroup:
         server = self._servers[options.node.role is Role.ROUTER]
         with ExitStack() as stack:
             try:
-                process, connection, flag = await server.fork_child(options.node.role, stack)
+                cluster = Cluster(options.directory, options.inventory, options.unix_peers)
+                child = await server.fork_child(options.node.role, cluster, stack)
+                process, connection, flag = child
+                options = replace(options, inventory=Inventory({}), unix_peers=frozenset())
                 connection.send(
                     NodeJob(options, self._load_role, faults, waits_for_start, router_niceness)
                 )
@@ -193,16 +199,17 @@ class _ForkServer:
         self._request_limit = asyncio.Semaphore(MAX_PENDING_FORKS)
         self._request_count = 0
         self._is_idle = asyncio.Event()
+        self._pickled_cluster: tuple[Cluster, bytes] | None = None  # the last one
 
     async def fork_child(
-        self, role: Role, stack: ExitStack
+        self, role: Role, cluster: Cluster, stack: ExitStack
     ) -> tuple[psutil.Process, Connection, CompletionFlag]:
         """Return once no other fork is due: nodes that run would starve the server of CPU time."""
         self._request_count += 1
         self._is_idle.clear()
         try:
             async with self._request_limit:
-                child = await self._request_fork(role, stack)
+                child = await self._request_fork(role, cluster, stack)
         finally:
             self._request_count -= 1
             if not self._request_count:
@@ -220,7 +227,7 @@ class _ForkServer:
             process.wait()
 
     async def _request_fork(
-        self, role: Role, stack: ExitStack
+        self, role: Role, cluster: Cluster, stack: ExitStack
     ) -> tuple[psutil.Process, Connection, CompletionFlag]:
         connection, child_connection = multiprocessing.Pipe()
         stack.enter_context(connection)
@@ -231,7 +238,11 @@ class _ForkServer:
             self._running = _start_fork_server()
         running, request = self._running, f"{self._group_id} {role}".encode()
         try:
-            socket.send_fds(running[1], [request], [child_connection.fileno(), flag.descriptor])
+            with open(os.memfd_create("cluster"), "wb") as file:  # noqa: PTH123 (a descriptor)
+                file.write(self._pickle_cluster(cluster))
+                file.flush()
+                descriptors = child_connection.fileno(), flag.descriptor, file.fileno()
+                socket.send_fds(running[1], [request], descriptors)
             child_connection.close()
             async with asyncio.timeout(FORK_TIMEOUT_S):
                 await wait_until_readable(connection.fileno())
@@ -240,6 +251,11 @@ class _ForkServer:
             if self._running is running:
                 self.stop()
             raise
+
+    def _pickle_cluster(self, cluster: Cluster) -> bytes:
+        if not (self._pickled_cluster and self._pickled_cluster[0] == cluster):
+            self._pickled_cluster = cluster, pickle.dumps(cluster)
+        return self._pickled_cluster[1]
 
 
 def _start_fork_server() -> tuple[subprocess.Popen[bytes], socket.socket]:

@@ -9,18 +9,20 @@ from geltrun.model.scenario import Fault
 from geltrun.node.causal_context import add_context_interceptor
 from geltrun.node.entry import NodeOptions, Serve
 from geltrun.protocols.rpc.deployment_repair import repair_first_deployment
+from geltrun.storage.run_directory import RunDirectory
 
 # Called in the node's process with its options and its controller_rogue faults.
 RoleLoader = Callable[[NodeOptions, Sequence[Fault]], Serve]
 
 
-def preload_role(role: Role) -> None:
+def preload_role(role: Role, directory: RunDirectory) -> None:
     """Load in a fork server what all nodes of ``role`` need."""
     match role:
         case Role.ROUTER:
             import_module("geltrun.lab.dataplane.service")
             import_module("geltrun.router.role")
             import_module("geltrun.router.native.loader").load_kernels()
+            import_module("geltrun.router.role").preload_inputs(directory)
         case Role.CONTROLLER:
             import_module("geltrun.controller.role")
         case Role.REPLAYER:
