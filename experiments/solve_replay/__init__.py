@@ -1,0 +1,1 @@
+"""Replay the jobs of controllers and relays in one process."""
