@@ -121,7 +121,8 @@ class ShareAllocator:
                 reserve_gbps -= (margin_gbps := margin_gbps.clip(0, reserve_gbps))
                 tiers.append(Tier(settings.reserve_value / 2, len(gbps), margin_gbps))
             tiers.append(Tier(settings.reserve_value, len(gbps), reserve_gbps))
-            solver.solution = solver.solution or self._solvers[0].solution
+            if solver.solution is None:
+                solver.copy_solution(self._solvers[0])
             # Within the budget, interactive traffic exceeds its bound only to avoid a drop.
             bound_cost = 0.0 if stage > 1 else settings.class_factor**2 / 2
             return solver.solve_tiers(tiers, share, traffic, bound_cost)

@@ -14,13 +14,18 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets, sum_by_index
 from geltrun.model.classes import NO_CLASSES, TrafficClass
 from geltrun.model.deployment import Network
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.paths import PathSet
 from geltrun.model.traffic import Demands
-from geltrun.solver.compiled_paths import compute_demand_minimum, merge_flows, merge_paths
+from geltrun.solver.compiled_paths import (
+    compile_paths,
+    compute_demand_minimum,
+    merge_flows,
+    merge_paths,
+)
 from geltrun.solver.flows import NewPaths, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 from geltrun.te.ceiling import StartFlows
@@ -87,6 +92,7 @@ class FlowSolver:
         max_hop_count = min(network.max_segment_depth, network.topology.router_count - 1)
         self._unit_value = 1 + settings.link_penalty * max_hop_count / 2
         self.solution: FlowSolution | None = None
+        self._index: IntArray = np.zeros(0, np.intp)  # of its demands in ``_demands``
 
     def compute_curvature(self, limit_gbps: FloatArray) -> FloatArray:
         return self._settings.link_penalty / np.where(limit_gbps > 0, limit_gbps, np.inf)
@@ -100,14 +106,16 @@ class FlowSolver:
         self, tiers: list[Tier], share: FloatArray, traffic: NetworkTraffic, bound_cost: float
     ) -> Flows:
         """``bound_cost`` is the cost of a path above the latency bound, for interactive traffic."""
+        row_count, (group_count, *_) = max(tier.row for tier in tiers) + 1, self._shape
         tiers = sorted(tiers, key=lambda tier: -tier.value)
-        value, row, width_gbps = map(np.array, zip(*tiers, strict=True))
-        is_in_group = np.equal.outer(np.arange(self._shape[0]), row.clip(max=self._shape[0] - 1))
-        tier_gbps = (is_in_group[:, None] * width_gbps.T).reshape(-1, len(tiers))
-        demand_gbps, limit_gbps = tier_gbps.sum(axis=1), share * traffic.capacity_gbps
-        finder = PathFinder(self._network, self._demands, limit_gbps, traffic.constraints)
+        tiers = [tier for tier in tiers if tier.width_gbps.any()] or tiers[:1]
+        value, row = np.array([tier.value for tier in tiers]), np.array([t.row for t in tiers])
+        index, tier_gbps = _select_positive_demands(tiers, group_count)
+        limit_gbps, demands = share * traffic.capacity_gbps, self._demands.select_pairs(index)
+        finder = PathFinder(self._network, demands, limit_gbps, traffic.constraints)
+        demand_gbps = np.einsum("dt->d", tier_gbps)
         search = _PathSearch(finder, self._arc_cost, demand_gbps, bound_cost * self._unit_value)
-        paths, flow_gbps = search.select_first_paths(self.solution)
+        paths, flow_gbps = search.select_first_paths(self.solution, self._match_demands(index))
         churn_penalty = self._settings.churn_penalty if self.solution else 0.0
         penalty = self._settings.split_penalty + churn_penalty
         anchor_gbps = churn_penalty / (penalty or 1.0) * flow_gbps
@@ -115,17 +123,48 @@ class FlowSolver:
         terms = limit_gbps, curvature, penalty, anchor_gbps
         problem = FlowProblem(paths, cost, tier_gbps, self._unit_value * value, *terms)
         # The solver's gap is relative to the total value, which the priorities inflate.
-        inflation = np.average(value, weights=width_gbps.sum(axis=1) + EPSILON_GBPS)
+        inflation = np.average(value, weights=np.einsum("dt->t", tier_gbps) + EPSILON_GBPS)
         settings = SolverSettings(GAP_TOLERANCE / max(inflation, 1.0), _MAX_SWEEP_COUNT)
         start = self.solution and replace(self.solution, problem=problem, flow_gbps=flow_gbps)
         solution = solve_flows(problem, start, settings, search.find_paths, _MAX_PATH_ROUND_COUNT)
-        self.solution, paths = solution, solution.problem.paths
+        self.solution, self._index, paths = solution, index, solution.problem.paths
         total_gbps = paths.sum_by_demand(solution.flow_gbps)
-        filled_gbps = np.diff(np.minimum(tier_gbps.T.cumsum(axis=0), total_gbps), axis=0, prepend=0)
-        row_gbps = np.array([filled_gbps[row == each].sum(axis=0) for each in range(row.max() + 1)])
+        row_gbps, rest_gbps = np.zeros((row_count, len(index))), total_gbps
+        for each, width_gbps in zip(row, tier_gbps.T, strict=True):
+            row_gbps[each] += (filled_gbps := np.minimum(width_gbps, rest_gbps))
+            rest_gbps = rest_gbps - filled_gbps
         fraction = (row_gbps / (total_gbps + EPSILON_GBPS)).take(paths.path_demand, axis=1)
-        carried_gbps = row_gbps.reshape(len(row_gbps), self._shape[0], -1).sum(axis=1)
+        pair_count = len(self._demands.source) // group_count
+        pair = index % pair_count
+        carried_gbps = np.array([sum_by_index(pair, gbps, pair_count) for gbps in row_gbps])
+        path_count = np.zeros(len(self._demands.source), np.int32)
+        path_count[index] = np.diff(paths.demand_offset)
+        paths = replace(paths, demand_offset=build_offsets(path_count))
         return Flows(paths, solution.flow_gbps * fraction, carried_gbps)
+
+    def copy_solution(self, other: "FlowSolver") -> None:
+        """Start the next solve from the last one of ``other``, which has the same sources."""
+        self.solution, self._index = other.solution, other._index
+
+    def _match_demands(self, index: IntArray) -> IntArray:
+        """Return, for each demand of ``solution``, its position in ``index``, or -1."""
+        position = np.full(len(self._demands.source), -1)
+        position[index] = np.arange(len(index))
+        return position.take(self._index)
+
+
+def _select_positive_demands(tiers: list[Tier], group_count: int) -> tuple[IntArray, FloatArray]:
+    """Return their indexes, and ``tier_gbps[index, tier]``. Most pairs of a relay have no rate."""
+    tier_group = [min(tier.row, group_count - 1) for tier in tiers]
+    is_positive = np.zeros((group_count, len(tiers[0].width_gbps)), bool)
+    for tier, group in zip(tiers, tier_group, strict=True):
+        is_positive[group] |= tier.width_gbps > 0
+    pairs = list(map(np.flatnonzero, is_positive))
+    offset = build_offsets(np.array([len(each) for each in pairs]))
+    tier_gbps = np.zeros((offset[-1], len(tiers)))
+    for column, (tier, group) in enumerate(zip(tiers, tier_group, strict=True)):
+        tier_gbps[offset[group] : offset[group + 1], column] = tier.width_gbps.take(pairs[group])
+    return np.flatnonzero(is_positive), tier_gbps
 
 
 def _count_pair_demands(network: Network) -> int:
@@ -147,7 +186,7 @@ class _PathSearch:
             finder.network.routing_latency_ms,
         )
         demands = finder.demands
-        is_bounded = (demand_gbps > 0) & (demands.pair_class == TrafficClass.INTERACTIVE)
+        is_bounded = demands.pair_class == TrafficClass.INTERACTIVE
         self._fastest = paths = self._find_cheapest_paths(self._latency_ms, is_bounded)
         lowest_ms = paths.sum_by_demand(paths.sum_along_paths(self._latency_ms))
         bound_ms = finder.network.compute_latency_bound(lowest_ms, demands.source, demands.target)
@@ -158,26 +197,33 @@ class _PathSearch:
             paths
         )
 
-    def select_first_paths(self, previous: FlowSolution | None) -> tuple[PathSet, FloatArray]:
-        """Return the usable paths of ``previous``, one or more per demand, and their flows."""
-        paths, price, is_kept = self._fastest, 0 * self._arc_cost, self._fastest.path_demand < 0
-        split: FloatArray = np.zeros(paths.path_count)
+    def select_first_paths(
+        self, previous: FlowSolution | None, demand: IntArray
+    ) -> tuple[PathSet, FloatArray]:
+        """Return the usable paths of ``previous``, one or more per demand, and their flows.
+
+        ``demand`` has the present index of each of its demands, or -1.
+        """
+        kept, price = self._fastest.select_paths(self._fastest.path_demand < 0), 0 * self._arc_cost
+        split: FloatArray = np.zeros(0)
         if previous:
             paths, split, price = previous.problem.paths, previous.split, previous.price
             cost = previous.problem.path_cost + paths.sum_along_paths(price)
             max_cost = compute_demand_minimum(paths, cost)[paths.path_demand] + _IDLE_PATH_MARGIN
-            is_kept = self._finder.find_usable_paths(paths, self._finder.demands.traffic_class)
-            is_kept &= (split > 0) | (cost < max_cost)
-        kept = paths.select_paths(is_kept)
-        has_no_path = (self._demand_gbps > 0) & (np.diff(kept.demand_offset) == 0)
+            path_demand = demand.take(paths.path_demand)
+            index = np.flatnonzero(((split > 0) | (cost < max_cost)) & (path_demand >= 0))
+            path_count = np.bincount(path_demand.take(index), minlength=kept.demand_count)
+            kept = compile_paths(paths).gather_paths(build_offsets(path_count), index)
+            is_usable = self._finder.find_usable_paths(kept, self._finder.demands.traffic_class)
+            kept, split = kept.select_paths(is_usable), split.take(index)[is_usable]
+        has_no_path = np.diff(kept.demand_offset) == 0
         added = self._find_cheapest_paths(self._arc_cost + price, has_no_path)
         paths, (index, *_) = merge_paths(kept, added, self._fastest)
-        split = sum_by_index(index, split[is_kept], paths.path_count)
+        split = sum_by_index(index, split, paths.path_count)
         return paths, split * self._demand_gbps[paths.path_demand]
 
     def find_paths(self, least_cost: FloatArray, price: FloatArray) -> NewPaths | None:
         max_cost = least_cost - _MIN_PATH_GAIN
-        max_cost[self._demand_gbps == 0] = 0.0
         found = self._finder.find_cheapest_paths(price + self._arc_cost, max_cost)
         if (is_slow := found.sum_by_demand(1.0 * self._find_slow_paths(found)) > 0).any():
             weight = np.minimum(price, 1.0) + _BOUNDED_SEARCH_FACTOR * self._arc_cost
