@@ -36,6 +36,7 @@ from geltrun.protocols.rpc.addresses import wait_for_new_address
 from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
 from geltrun.protocols.rpc.deployment_files import FETCH_INTERVAL_S, fetch_deployment
 from geltrun.solver.compiled_paths import append_paths
+from geltrun.solver.entering_paths import EnteringPathSearch
 from geltrun.storage.controller_store import read_stored_freeze
 from geltrun.storage.deployment import read_controller_config
 from geltrun.storage.identifiers import read_identifiers
@@ -379,6 +380,9 @@ def load_kernels(config: ControllerConfig, settings: ClusterSettings) -> None:
         rate_gbps = np.zeros(installed.paths.demand_count)
         installed.predict_loss(rate_gbps, installed.compute_budget(config.share))
         append_paths(installed.paths, installed.paths)
+    topology = network.topology  # Only a plan for an outage has backup policies.
+    masks = np.zeros(topology.arc_count, bool), np.zeros(topology.site_count, bool)
+    EnteringPathSearch(topology, topology.arc_latency_ms, 1, 1).find_paths(0, *masks)
 
 
 def _check_sender(router: int, reported_router: int) -> None:

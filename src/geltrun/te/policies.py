@@ -38,11 +38,11 @@ def build_policy_tables(
         )
     bounds = np.searchsorted(demands.source[demand], np.add.outer(routers, [0, 1])).tolist()
     return {
-        router: _slice_table(table, *bound) for router, bound in zip(routers, bounds, strict=True)
+        router: slice_table(table, *bound) for router, bound in zip(routers, bounds, strict=True)
     }
 
 
-def _slice_table(table: PolicyTable, start: int, end: int) -> PolicyTable:
+def slice_table(table: PolicyTable, start: int, end: int) -> PolicyTable:
     """The arrays are copies, so that one stored plan does not keep the whole table in memory."""
     demand_offset = table.paths.demand_offset[start : end + 1]
     path_offset = table.paths.path_offset[demand_offset[0] : demand_offset[-1] + 1]
