@@ -211,11 +211,11 @@ class _PathSearch:
             cost = previous.problem.path_cost + paths.sum_along_paths(price)
             max_cost = compute_demand_minimum(paths, cost)[paths.path_demand] + _IDLE_PATH_MARGIN
             path_demand = demand.take(paths.path_demand)
-            index = np.flatnonzero(((split > 0) | (cost < max_cost)) & (path_demand >= 0))
-            path_count = np.bincount(path_demand.take(index), minlength=kept.demand_count)
-            kept = compile_paths(paths).gather_paths(build_offsets(path_count), index)
+            kept_index = np.flatnonzero(((split > 0) | (cost < max_cost)) & (path_demand >= 0))
+            path_count = np.bincount(path_demand.take(kept_index), minlength=kept.demand_count)
+            kept = compile_paths(paths).gather_paths(build_offsets(path_count), kept_index)
             is_usable = self._finder.find_usable_paths(kept, self._finder.demands.traffic_class)
-            kept, split = kept.select_paths(is_usable), split.take(index)[is_usable]
+            kept, split = kept.select_paths(is_usable), split.take(kept_index)[is_usable]
         has_no_path = np.diff(kept.demand_offset) == 0
         added = self._find_cheapest_paths(self._arc_cost + price, has_no_path)
         paths, (index, *_) = merge_paths(kept, added, self._fastest)
