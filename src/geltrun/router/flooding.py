@@ -9,6 +9,8 @@ are timed. Only the timing differs, as in RFC 9667:
 - Other neighbours get an update with their next hello, or after a *repair delay*. That covers a
   stopped router of the tree. The end with the higher index waits twice as long, and rarely sends.
 - All neighbours get an isolated failure at once. So does the other end of a link that has healed.
+- A copy of grants is the one exception to causal order: it is large, and only its requester reads
+  it. So it stays in a backlog until that neighbour is one of the tree, and others overtake it.
 - An echo has the short repair delay toward a neighbour outside the tree, whose heal may await it.
 
 An advertisement is forwarded before it is merged, since a merge costs a local repair, a log record
@@ -109,6 +111,7 @@ class Flooder:
         self._router = router
         self._database = database
         self._backlogs: dict[int, dict[Hashable, Advertisement]] = {}  # by neighbour, then by key
+        self._copy_keys: dict[Hashable, None] = {}  # of the copies of grants that it has queued
         self._unmerged: dict[Hashable, Advertisement] = {}  # by key; they are in the backlogs
         self._batch: dict[Hashable, Advertisement] = {}  # the last one that was taken of those
         self._merge_backoff = Backoff(MAX_MERGE_INTERVAL_S)
@@ -133,14 +136,17 @@ class Flooder:
         self._backlogs[neighbour] = self._database.advertisements | {e.key: e for e in unmerged}
 
     def take_backlog(self, neighbour: int, is_synchronization: bool = False) -> list[Advertisement]:
-        """The caller must send all of it, before any later one."""
+        """The caller must send all that it returns, before any later one."""
         backlog = self._backlogs.get(neighbour, {})
         if is_synchronization:
             backlog |= {entry.key: entry for entry in self._list_repeated_advertisements()}
-        advertisements = list(backlog.values())
-        backlog.clear()
         self._send_at_s.pop(neighbour, None)
-        return advertisements
+        if not self._has_backlog(neighbour):
+            return []
+        keys = [key for key in self._copy_keys if key in backlog]
+        is_withheld = keys and not self._is_in_tree(neighbour)
+        self._backlogs[neighbour] = {key: backlog.pop(key) for key in keys} if is_withheld else {}
+        return list(backlog.values())
 
     def receive_advertisements(
         self, sender: int, advertisements: Iterable[Advertisement], now_s: float
@@ -171,7 +177,7 @@ class Flooder:
             self._informants.add(sender)
             self._send_priority = max(self._send_priority, priority)
             self._schedule_merge(priority, now_s)
-        if not backlog:
+        if not self._has_backlog(sender):
             self._send_at_s.pop(sender, None)
         if sender in self.unheard_neighbours:
             self.unheard_neighbours.remove(sender)
@@ -329,7 +335,16 @@ class Flooder:
             self._quiet_at_s = now_s + factor * QUIET_TIME_S
 
     def _select_receivers(self, neighbours: Iterable[int]) -> list[int]:
-        return [n for n in neighbours if self._backlogs.get(n) and n not in self.unheard_neighbours]
+        return [n for n in neighbours if self._has_backlog(n) and n not in self.unheard_neighbours]
+
+    def _has_backlog(self, neighbour: int) -> bool:
+        if not (backlog := self._backlogs.get(neighbour)):
+            return False
+        return not backlog.keys() <= self._copy_keys.keys() or self._is_in_tree(neighbour)
+
+    def _is_in_tree(self, neighbour: int) -> bool:
+        parent, children = self._find_tree_neighbours()
+        return neighbour == parent or neighbour in children
 
     def _queue_advertisement(self, advertisement: Advertisement) -> Priority:
         """The database must not have ``advertisement`` yet."""
@@ -343,6 +358,9 @@ class Flooder:
 
     def _raise_priority(self, priority: Priority, advertisement: Advertisement) -> Priority:
         """Return the maximum of both priorities. Most of a batch needs only the first checks."""
+        kind = advertisement.kind if isinstance(advertisement, ShareRecord) else None
+        if kind == RecordKind.COPY:
+            self._copy_keys[advertisement.key] = None
         if priority is Priority.URGENT or isinstance(advertisement, IntentRecord):
             return Priority.URGENT
         if isinstance(advertisement, LinkAdvertisement):
@@ -360,7 +378,6 @@ class Flooder:
             return self._raise_link_priority(priority, advertisement)
         if not isinstance(advertisement, GrantReset | ShareRecord):
             return Priority.NORMAL
-        kind = advertisement.kind if isinstance(advertisement, ShareRecord) else None
         if kind in (RecordKind.CUTS, RecordKind.ECHO):
             return Priority.NORMAL  # A heal can await the echo, also of an unreachable router.
         if not self._reaches(advertisement.origin):
