@@ -135,3 +135,14 @@ def test_a_duplicate_advertisement_is_not_decoded_again():
     first, second = (decode_link_state(message).advertisements[0] for _ in range(2))
     assert first is second
     assert first == LinkAdvertisement(3, 2, (4, 5))
+
+
+def test_an_older_version_does_not_evict_the_newest_from_the_cache():
+    def decode_version(sequence):
+        entry = control_pb2.LinkAdvertisement(origin=4321, sequence=sequence)
+        message = forwarding_pb2.LinkStateUpdate(advertisements=[entry.SerializeToString()])
+        return decode_link_state(message).advertisements[0]
+
+    newest = decode_version(9)
+    assert [decode_version(sequence).sequence for sequence in range(9)] == list(range(9))
+    assert decode_version(9) is newest

@@ -1,3 +1,4 @@
+import itertools
 import math
 
 import numpy as np
@@ -5,8 +6,8 @@ import pytest
 
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord, Version
-from geltrun.model.link_state import LinkStateDatabase
-from geltrun.model.messages import Generation, LinkAdvertisement
+from geltrun.model.link_state import MAX_SEQUENCE, LinkStateDatabase
+from geltrun.model.messages import Generation, LinkAdvertisement, ShareRecord
 from geltrun.router.flooding import (
     BACKOFF_DOUBLING_COUNT,
     MAX_MERGE_INTERVAL_S,
@@ -19,6 +20,7 @@ from geltrun.router.flooding import (
     find_tree_neighbours,
 )
 from geltrun.router.overload import MAX_OVERLOAD_RATIO
+from geltrun.router.shares.flooded import RecordKind
 from tests.topologies import build_topology
 
 # Links 0 and 1 form one bundle.
@@ -210,3 +212,42 @@ def test_the_echo_of_a_revoked_router_behind_a_held_link_is_forwarded_promptly()
     echo = LinkAdvertisement(3, 1, (2,), (7,))
     flooder.receive_advertisements(2, [echo], 100.0)
     assert any(echo in take_updates(flooder, now_s).get(0, ()) for now_s in (100.0, 100.5, 101.0))
+
+
+def test_a_copy_of_grants_follows_the_tree_and_overtakes_nothing():
+    flooder, _ = build_flooder(MESH, 1)
+    earlier, copy = Generation(0, 1), ShareRecord(1, RecordKind.COPY, 1, b"grants")
+    flooder.merge_advertisements([earlier, copy])
+    assert take_updates(flooder, 0.0) == {0: [earlier, copy]}
+    assert take_updates(flooder, 1.0) == {site: [earlier] for site in (2, 3, 4)}
+    assert flooder.get_send_deadline() == math.inf
+    flooder.reset_backlog(2)
+    assert flooder.take_backlog(2) == [earlier]
+
+
+def test_a_copy_of_grants_reaches_a_new_neighbour_of_the_tree():
+    flooder, database = build_flooder(MESH, 1)
+    flooder.merge_advertisements([copy := ShareRecord(1, RecordKind.COPY, 1, b"grants")])
+    take_updates(flooder, 0.0)
+    flooder.merge_advertisements([LinkAdvertisement(1, 1, (0,))])
+    parent = find_tree_neighbours(database, 1).parent
+    assert parent != 0
+    assert [n for n, entries in take_updates(flooder, 0.1).items() if copy in entries] == [parent]
+
+
+def test_an_invalid_version_does_not_remove_a_valid_one_from_the_backlog():
+    flooder, _ = build_flooder()
+    flooder.merge_advertisements([entry := LinkAdvertisement(1, 1, ())])
+    flooder.receive_advertisements(0, [LinkAdvertisement(1, MAX_SEQUENCE + 1, ())], 0.0)
+    assert flooder.take_backlog(0) == [entry]
+
+
+@pytest.mark.parametrize("order", list(itertools.permutations(range(3))))
+def test_a_batch_has_the_highest_priority_of_its_advertisements(order):
+    flooder, _ = build_flooder()
+    flooder.merge_advertisements([LinkAdvertisement(0, 0, ())])
+    flooder.receive_advertisements(2, [Generation(0, 1)], 0.0)
+    flooder.take_batch(0.0)
+    entries = Generation(0, 2), LinkAdvertisement(2, 1, (2,)), LinkAdvertisement(0, 1, (0,))
+    flooder.receive_advertisements(2, [entries[index] for index in order], 0.0)
+    assert flooder.get_merge_deadline() == -math.inf

@@ -134,7 +134,7 @@ Advertisement = (
 INITIAL_SEQUENCE = 1
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)  # A frozen one takes five times as long to build, for each hello.
 class LinkStateUpdate:
     """From a router to a neighbour. The sequences are those of the routers' durable records."""
 

@@ -14,7 +14,6 @@ import math
 import secrets
 import time
 from collections.abc import AsyncGenerator, Callable, Iterable
-from dataclasses import replace
 
 import grpc
 
@@ -34,6 +33,29 @@ UNSYNCHRONIZED_INTERVAL_S = 1.0
 logger = logging.getLogger(__name__)
 
 
+class HelloTimer:
+    """One router's hellos share a timer, and those of one machine share their wake-ups."""
+
+    def __init__(self) -> None:
+        self._events: dict[float, list[asyncio.Event]] = {}  # by time on the monotonic clock
+
+    def schedule_event(self, event: asyncio.Event, interval_s: float) -> list[asyncio.Event]:
+        """Set ``event`` within ``interval_s``, unless the caller removes it from the result."""
+        if interval_s == math.inf:
+            return [event]
+        now_s = time.monotonic()
+        due_s = (now_s // (interval_s / 2) + 2) * (interval_s / 2)
+        if (events := self._events.get(due_s)) is None:
+            events = self._events[due_s] = []
+            asyncio.get_running_loop().call_later(due_s - now_s, self._set_events, due_s)
+        events.append(event)
+        return events
+
+    def _set_events(self, due_s: float) -> None:
+        for event in self._events.pop(due_s):
+            event.set()
+
+
 class Adjacency:
     """Holds at most one advertisement per key: the latest.
 
@@ -44,6 +66,7 @@ class Adjacency:
         self,
         neighbour: int,
         synchronizer: Synchronizer,
+        hello_timer: HelloTimer,
         receive_response: Callable[[int, LinkStateUpdate, float], None],
         record_connection: Callable[[], None],
     ) -> None:
@@ -55,6 +78,7 @@ class Adjacency:
         self.has_remote_signal = True  # by the neighbour's last update
         self.neighbour = neighbour
         self._synchronizer = synchronizer
+        self._hello_timer = hello_timer
         self._receive_response = receive_response
         self._record_connection = record_connection
         self._needs_synchronization = asyncio.Event()
@@ -163,7 +187,6 @@ class Adjacency:
 
     async def _generate_updates(self) -> AsyncGenerator[LinkStateUpdate]:
         """Yield the database, then its changes. An update without any is a hello."""
-        call_later = asyncio.get_running_loop().call_later
         self._unsent_advertisements, self._inbound_stream = {}, None
         self._send_database()
         self._repeat_markers()
@@ -174,9 +197,9 @@ class Adjacency:
                 self._is_update_due.clear()
                 hello_interval_s = self.liveness.get_hello_interval()
                 yield self._build_update()
-                timer = call_later(_align_hello(hello_interval_s), self._is_update_due.set)
+                events = self._hello_timer.schedule_event(self._is_update_due, hello_interval_s)
                 await self._is_update_due.wait()
-                timer.cancel()
+                events.remove(self._is_update_due)
         finally:
             self.liveness.count_streams(outbound_change=-1)
 
@@ -193,18 +216,9 @@ class Adjacency:
             )
             advertisements = self._unsent_advertisements | {each.key: each for each in backlog}
             self._unsent_advertisements = {}
-        return replace(
-            synchronizer.build_update(
-                self.neighbour, node_clock.read_time(), advertisements.values()
-            ),
-            is_overloaded=self.liveness.is_overloaded,
-            request_id=request_id,
-            response_id=response_id,
-            responds_in_stream=True,
-            is_signal_lost=not self.has_signal.is_set(),
-        )
-
-
-def _align_hello(interval_s: float) -> float:
-    """Return a delay of up to ``interval_s``, so that a machine's hellos share their wake-ups."""
-    return interval_s - time.monotonic() % (interval_s / 2) if interval_s < math.inf else math.inf
+        now_s = node_clock.read_time()
+        update = synchronizer.build_update(self.neighbour, now_s, advertisements.values())
+        update.is_overloaded = self.liveness.is_overloaded
+        update.request_id, update.response_id = request_id, response_id
+        update.responds_in_stream, update.is_signal_lost = True, not self.has_signal.is_set()
+        return update

@@ -34,7 +34,7 @@ from geltrun.model.shares import ShareMessage
 from geltrun.model.topology import Topology
 from geltrun.node.cpu_contention import CpuContention
 from geltrun.node.timer import DeadlineTimer
-from geltrun.router.adjacency import Adjacency
+from geltrun.router.adjacency import Adjacency, HelloTimer
 from geltrun.router.core import Router
 from geltrun.router.data_plane import DataPlane
 from geltrun.router.driver import Driver
@@ -113,6 +113,7 @@ class RouterRuntime:
         self.is_isolated = asyncio.Event()  # it is starting, or has no live link with a signal
         self.data_plane = data_plane
         self._adjacencies: dict[int, Adjacency] = {}
+        self._hello_timer = HelloTimer()
         self._bundles: object = None  # the synchronizer's, for which those were built
         self.adjacencies_changed = asyncio.Event()
         self._own_down_links: frozenset[int] = frozenset()
@@ -426,7 +427,13 @@ class RouterRuntime:
         self._bundles = self._synchronizer.bundles
         self._adjacencies = {
             neighbour: self._adjacencies.get(neighbour)
-            or Adjacency(neighbour, self._synchronizer, self._receive_response, self._wake_timer)
+            or Adjacency(
+                neighbour,
+                self._synchronizer,
+                self._hello_timer,
+                self._receive_response,
+                self._wake_timer,
+            )
             for neighbour in self._synchronizer.bundles
         }
         self._signalless_links &= set(range(self.topology.link_count))

@@ -47,6 +47,9 @@ from geltrun.protocols.rpc.packed_arrays import (
 # Most updates are a hello or a few advertisements, so these fields decide what one costs.
 _SCALAR_NAMES = [each.name for each in fields(LinkStateUpdate) if each.type in (int, float, bool)]
 _get_scalars = attrgetter(*_SCALAR_NAMES)
+_SCALAR_NAME_BY_FIELD = {
+    forwarding_pb2.LinkStateUpdate.DESCRIPTOR.fields_by_name[name]: name for name in _SCALAR_NAMES
+}
 
 
 def encode_flow_update(update: FlowUpdate) -> forwarding_pb2.FlowUpdate:
@@ -96,7 +99,7 @@ def encode_link_state(update: LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate
     if update.clock_voters or update.clock_vote_offsets_s:
         message.clock_voters.extend(update.clock_voters)
         message.clock_vote_offsets_s.update(update.clock_vote_offsets_s)
-    return add_advertisements(message, update.advertisements)
+    return add_advertisements(message, update.advertisements) if update.advertisements else message
 
 
 def decode_link_state(message: forwarding_pb2.LinkStateUpdate) -> LinkStateUpdate:
@@ -104,8 +107,8 @@ def decode_link_state(message: forwarding_pb2.LinkStateUpdate) -> LinkStateUpdat
     values: dict[str, Any] = {"record_sequence": 0}
     has_advertisements = False
     for field, value in message.ListFields():
-        if field.name in _SCALAR_NAMES:
-            values[field.name] = value
+        if name := _SCALAR_NAME_BY_FIELD.get(field):
+            values[name] = value
         elif field.name == "clock_voters":
             check_count("the update", "clock voters", len(value), 0, MAX_SITE_COUNT)
             values[field.name] = frozenset(value)
