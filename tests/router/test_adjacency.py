@@ -3,23 +3,27 @@
 import asyncio
 import os
 from dataclasses import replace
+from unittest.mock import Mock
 
 import pytest
 
 from geltrun.model.events import NeighbourLost
-from geltrun.model.messages import LinkAdvertisement
+from geltrun.model.messages import LinkAdvertisement, LinkStateUpdate
 from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.settings import ClusterSettings
 from geltrun.node.peer_process import PeerProcess
 from geltrun.protocols.rpc import streams
 from geltrun.protocols.rpc.forwarding_messages import decode_link_state
 from geltrun.protocols.rpc.generated import control_pb2, forwarding_pb2
 from geltrun.protocols.rpc.streams import ForwardingClient
 from geltrun.router import liveness, service
-from geltrun.router.adjacency import Adjacency
+from geltrun.router.adjacency import Adjacency, HelloTimer
 from geltrun.router.runtime import RouterRuntime
+from geltrun.router.synchronization import Synchronizer
 from geltrun.storage.event_log import read_events
 from tests.router.loopback_cluster import TIMEOUT_S, LoopbackCluster, run_in_event_loop
 from tests.router.test_service import ALL_SERVERS, list_down_links
+from tests.topologies import build_topology
 
 
 async def restart_after_outage(cluster):
@@ -146,3 +150,14 @@ def test_an_older_version_does_not_evict_the_newest_from_the_cache():
     newest = decode_version(9)
     assert [decode_version(sequence).sequence for sequence in range(9)] == list(range(9))
     assert decode_version(9) is newest
+
+
+def test_only_an_update_without_news_of_a_synchronized_sender_counts_as_repeated():
+    topology = build_topology([(0, 1, 100, 1)])
+    synchronizer = Synchronizer(topology, 0, ClusterSettings(), is_first_start=True)
+    adjacency, results = Adjacency(1, synchronizer, HelloTimer(), Mock(), Mock()), []
+    for record_sequence, lost_sequence in (0, 0), (0, 0), (2, 0), (2, 0), (3, 0), (3, 1), (3, 1):
+        update = LinkStateUpdate(record_sequence=record_sequence, lost_sequence=lost_sequence)
+        adjacency.record_update(update, "stream")
+        results.append(adjacency.is_update_repeated)
+    assert results == [False, False, False, True, False, False, True]

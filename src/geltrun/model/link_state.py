@@ -9,6 +9,7 @@ import math
 import operator
 from collections.abc import Callable, Collection, Hashable, Iterable, Sequence
 from dataclasses import dataclass, fields, replace
+from functools import lru_cache
 from itertools import chain, compress, count, pairwise, starmap
 from typing import Any, get_args
 
@@ -214,7 +215,7 @@ class LinkStateDatabase:
 
     def get_link_advertisement(self, origin: int) -> LinkAdvertisement:
         entry = self.advertisements.get(origin)
-        return entry if isinstance(entry, LinkAdvertisement) else LinkAdvertisement(origin, 0, ())
+        return entry if isinstance(entry, LinkAdvertisement) else _build_empty_entry(origin)
 
     def get_links_reported_down(self, ignored_origins: Collection[int]) -> frozenset[int]:
         """Return the links that a router other than ``ignored_origins`` advertises as down."""
@@ -296,6 +297,11 @@ class LinkStateDatabase:
         )
         if link_state != previous:
             self.link_state, self._routing_state = link_state, None
+
+
+@lru_cache(MAX_SITE_COUNT)
+def _build_empty_entry(origin: int) -> LinkAdvertisement:
+    return LinkAdvertisement(int(origin), 0, ())
 
 
 def list_changed_indexes(

@@ -14,6 +14,7 @@ import math
 import secrets
 import time
 from collections.abc import AsyncGenerator, Callable, Iterable
+from operator import attrgetter
 
 import grpc
 
@@ -29,6 +30,10 @@ from geltrun.router.synchronization import Synchronizer
 SYNCHRONIZATION_INTERVAL_S = 0.1
 # An unsynchronized neighbour is asked again this rarely, unless an update shows its new state.
 UNSYNCHRONIZED_INTERVAL_S = 1.0
+
+_get_sender_state = attrgetter(
+    "record_sequence", "witnessed_sequence", "lost_sequence", "is_clock_provisional"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -87,6 +92,8 @@ class Adjacency:
         self._inbound_stream: object = None  # of the last update since the database was sent
         self._responds_in_stream = True  # by the neighbour's last update
         self._is_neighbour_synchronized = asyncio.Event()  # likewise
+        self.is_update_repeated = False  # the last one had no news, apart from advertisements
+        self._neighbour_state: object = None  # by its last update
         self._response_id = self._unsent_request_id = self._unsent_response_id = 0
         self._open_request = 0, -math.inf  # its ID, and when it was sent
         self._is_request_closed = asyncio.Event()
@@ -127,6 +134,8 @@ class Adjacency:
             self._inbound_stream = stream
             self._record_connection()
         self._responds_in_stream = update.responds_in_stream
+        previous, self._neighbour_state = self._neighbour_state, _get_sender_state(update)
+        self.is_update_repeated = update.is_synchronized and previous == self._neighbour_state
         event = self._is_neighbour_synchronized
         (event.set if update.is_synchronized else event.clear)()
         request_id, sent_at_s = self._open_request

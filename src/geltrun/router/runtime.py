@@ -11,6 +11,7 @@ from functools import partial
 
 from geltrun.clock import node_clock
 from geltrun.model.arrays import FloatArray
+from geltrun.model.clock import MAX_UPDATE_ERROR_S
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.device import Measurements, build_idle_measurements, build_router_state
 from geltrun.model.errors import InputError
@@ -238,8 +239,12 @@ class RouterRuntime:
             return
         elif update.witnessed_sequence == confirmed_sequence:
             # No reply waits for it, so the next poll publishes any other consequence.
-            synchronizer.record_update(neighbour, update, node_clock.read_time())
-            self._sequencer.needs_advance = True
+            synchronizer.record_update(neighbour, update, now_s := node_clock.read_time())
+            self._sequencer.needs_advance |= (
+                not adjacency.is_update_repeated
+                or update.clock_s > now_s + MAX_UPDATE_ERROR_S  # That is logged.
+                or neighbour in synchronizer.list_awaited_neighbours()
+            )
             if update.needs_confirmation:
                 self._send_link_state()
         else:
