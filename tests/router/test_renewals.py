@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from geltrun.lab.dataplane import renewals
 from geltrun.model.errors import InputError
 from geltrun.model.flows import NO_FLOWS, FlowLeases, FlowUpdate, LeaseKind
 from geltrun.protocols.rpc.forwarding_messages import decode_flow_update, encode_flow_update
@@ -18,13 +19,13 @@ LEASE_S, RENEWAL_INTERVAL_S = 25.0, 7.5
 class RenewedRing(FluidNetwork):
     """Each router sends 10 Gbps around the ring. The tree's root is router 0."""
 
-    def __init__(self):
+    def __init__(self, hop_count=ROUTER_COUNT - 1, **settings):
         pairs = [(router, (router + 1) % ROUTER_COUNT) for router in range(ROUTER_COUNT)]
-        super().__init__(build_topology([(*pair, 100, 1) for pair in pairs]))
+        super().__init__(build_topology([(*pair, 100, 1) for pair in pairs]), **settings)
         self.offered_gbps = np.full(ROUTER_COUNT, 10.0)
         self.policies = [
-            build_policy(self.topology, np.roll(range(ROUTER_COUNT), -router).tolist())
-            for router in range(ROUTER_COUNT)
+            build_policy(self.topology, route[: hop_count + 1])
+            for route in (np.roll(range(ROUTER_COUNT), -e).tolist() for e in range(ROUTER_COUNT))
         ]
         self.is_lost = lambda channel, update: False
         self.flow_update_count, self.down_channels = 0, []
@@ -138,13 +139,37 @@ def test_the_tree_follows_the_link_state():
     assert network.lease_kinds == {LeaseKind.REPORT, LeaseKind.ANNOUNCEMENT}
 
 
-def test_the_lease_of_a_plan_is_renewed_by_resending_as_version_0_5_expects():
+def test_flows_that_cross_few_arcs_are_not_resent_either():
+    network = RenewedRing(hop_count=3)
+    network.renew_leases(2)
+    network.flow_update_count = 0
+    network.renew_leases(20)
+    network.force_steps()
+    assert network.flow_update_count == 0
+    assert not any(network.readings)
+    assert network.get_load(3, 4) == 30
+
+
+def test_headends_whose_leases_end_at_different_times_renew_them_in_one_round():
     network = RenewedRing()
+    for second in range(160):
+        router = second % ROUTER_COUNT
+        arguments = network.offered_gbps, network.now_s + 35, network.now_s
+        network.forwarders[router].set_ingress(network.policies[router], *arguments)
+        network.run_for(1)
+    round_count = 160 / renewals.RENEWAL_INTERVAL_S
+    assert network.message_count <= (round_count + 1) * 2 * (ROUTER_COUNT - 1)
+    assert network.lease_kinds == {LeaseKind.REPORT, LeaseKind.ANNOUNCEMENT}
+    assert not any(network.readings)
+
+
+def test_a_lease_in_short_cycles_is_renewed_by_resending():
+    network = RenewedRing(cycle_s=2.0)
     network.lease_kinds.clear()
     for forwarder, policies in zip(network.forwarders, network.policies, strict=True):
         forwarder.set_ingress(policies, network.offered_gbps, network.now_s + 300, network.now_s)
     network.run_for(100)
-    assert network.flow_update_count > 0 and not network.lease_kinds
+    assert network.flow_update_count > 0 and LeaseKind.ANNOUNCEMENT not in network.lease_kinds
     assert network.get_delivered(0) == 10
 
 

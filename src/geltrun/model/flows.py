@@ -32,8 +32,7 @@ class Flows(NamedTuple):
     @classmethod
     def from_parts(cls, parts: Sequence["Flows"]) -> "Flows":
         return cls(
-            # Joining bytes avoids numpy's slow promotion of structured types.
-            np.frombuffer(b"".join([part.header.tobytes() for part in parts]), FLOW_HEADER),
+            join_headers(parts),
             np.concatenate([part.rate_gbps for part in parts]),
             np.concatenate([part.segment for part in parts]),
         )
@@ -41,6 +40,11 @@ class Flows(NamedTuple):
     @property
     def segment_offset(self) -> IntArray:
         return build_offsets(self.header["segment_count"])
+
+
+def join_headers(parts: Sequence[Flows]) -> np.ndarray[Any, Any]:
+    """Joining bytes avoids numpy's slow promotion of structured types."""
+    return np.frombuffer(b"".join([part.header.tobytes() for part in parts]), FLOW_HEADER)
 
 
 NO_FLOWS = Flows(np.zeros(0, FLOW_HEADER), np.zeros(0), np.zeros(0, np.int32))

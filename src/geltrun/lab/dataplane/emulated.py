@@ -33,6 +33,7 @@ from geltrun.router.pauses import MIN_PAUSE_S
 # each router of the site that returns or fails adds one.
 MAX_SCHEDULED_CONDITIONS = 256
 MAX_PAST_CONDITIONS = 8
+COUNTER_RENEWAL_INTERVAL_S = MIN_PAUSE_S / 3
 
 
 class EmulatedDataPlane(DataPlane):
@@ -57,6 +58,7 @@ class EmulatedDataPlane(DataPlane):
         self._reading_at_s = -math.inf
         self._short_readings: list[TrafficReading] = []  # of the conditions, until they arrive
         self._timer = DeadlineTimer()
+        self._counters_renewed_at_s = -math.inf
         self._ingress_report = IngressReport(IngressState.UNREADY)
         self._ingress_changed = asyncio.Event()
         self._sibling_links = self._topology.find_sibling_links(config.router)
@@ -77,10 +79,7 @@ class EmulatedDataPlane(DataPlane):
         log = self.context.event_log.append
         log(ConditionsApplied(node_clock.read_time(), self.conditions.effective_at_s))
         while True:
-            now_s, forwarder = node_clock.read_time(), self.forwarder
-            # A paused router forwards nothing, although it is still offered its traffic.
-            for counters in forwarder.admitted, forwarder.transmitted, forwarder.dropped:
-                counters.renew_rates(now_s + MIN_PAUSE_S, now_s)
+            self._renew_counters(now_s := node_clock.read_time())
             if self.conditions.effective_at_s > now_s:
                 self._reschedule_conditions()
             for effective_at_s in sorted(self._scheduled_conditions):
@@ -100,7 +99,7 @@ class EmulatedDataPlane(DataPlane):
             for neighbour, update in self.forwarder.advance(node_clock.read_time()).items():
                 self._flow_updates[neighbour] = update
                 self._flows_changed[neighbour].set()
-            await self._timer.wait_until(min(self._get_next_deadline(), now_s + MIN_PAUSE_S / 3))
+            await self._timer.wait_until(self._get_wake_time())
 
     async def stream_flows(self, neighbour: int, client: ForwardingClient) -> None:
         async def generate_updates() -> AsyncGenerator[FlowUpdate]:
@@ -146,7 +145,12 @@ class EmulatedDataPlane(DataPlane):
         self.policies, self._expires_at_s = policies, expires_at_s
         self._update_ingress(now_s)
         # The event loop's timer follows neither a suspend nor a correction of the clock.
-        if not now_s < self._timer.deadline_s <= self.forwarder.get_next_deadline():
+        if self.conditions.effective_at_s > now_s:
+            self._timer.set_deadline(-math.inf)
+        elif abs(now_s - self._counters_renewed_at_s) >= COUNTER_RENEWAL_INTERVAL_S:
+            self._renew_counters(now_s)  # The router is awake anyway, so this spares it a wake-up.
+            self._timer.set_deadline(self._get_wake_time())
+        elif not now_s < self._timer.deadline_s <= self.forwarder.get_next_deadline():
             self._timer.set_deadline(min(self._timer.deadline_s, self._get_next_deadline()))
 
     def set_policer_share(self, policer_share: FloatArray, now_s: float) -> None:
@@ -233,6 +237,12 @@ class EmulatedDataPlane(DataPlane):
         self.conditions = replace(self.conditions, effective_at_s=-math.inf, readings=())
         self._reading_at_s = -math.inf
 
+    def _renew_counters(self, now_s: float) -> None:
+        """A paused router forwards nothing, although it is still offered its traffic."""
+        forwarder, self._counters_renewed_at_s = self.forwarder, now_s
+        for counters in forwarder.admitted, forwarder.transmitted, forwarder.dropped:
+            counters.renew_rates(now_s + MIN_PAUSE_S, now_s)
+
     def _update_ingress(self, now_s: float) -> None:
         offered_gbps = self.conditions.offered_gbps
         self.forwarder.set_ingress(self.policies, offered_gbps, self._expires_at_s, now_s)
@@ -242,6 +252,10 @@ class EmulatedDataPlane(DataPlane):
         reading_at_s = next((each for each in arrivals_s if each > self._reading_at_s), math.inf)
         reading_at_s = min([reading_at_s, *(each.arrives_at_s for each in self._short_readings)])
         return min(self.forwarder.get_next_deadline(), reading_at_s, *self._scheduled_conditions)
+
+    def _get_wake_time(self) -> float:
+        renew_at_s = self._counters_renewed_at_s + 2 * COUNTER_RENEWAL_INTERVAL_S
+        return min(self._get_next_deadline(), renew_at_s)
 
     def _reschedule_timer(self) -> None:
         self._timer.limit_deadline(self.forwarder.get_next_deadline())

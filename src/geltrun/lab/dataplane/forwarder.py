@@ -51,7 +51,7 @@ from geltrun.model.arrays import (
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.events import EventSink, LinkLoadChanged
-from geltrun.model.flows import MAX_GENERATION, NO_FLOWS, Flows, FlowUpdate
+from geltrun.model.flows import MAX_GENERATION, NO_FLOWS, Flows, FlowUpdate, join_headers
 from geltrun.model.limits import MAX_TIME_S
 from geltrun.model.plan import PolicyTable
 from geltrun.model.policer import police_load
@@ -185,10 +185,11 @@ class Forwarder:
         """
         self._renewals.set_down_links(down_links)
         if new_routers := list(self._upstream.find_new_cuts(self._topology, down_links)):
-            header = Flows.from_parts([*self._received.values(), *self._sent]).header
-            header = header[np.isin(header["headend"], new_routers)]
-            next_generation = np.zeros_like(self._min_generation)
-            np.maximum.at(next_generation, header["headend"], header["generation"] + 1)
+            header = join_headers([*self._received.values(), *self._sent])
+            latest_generation = np.full_like(self._min_generation, -1)
+            np.maximum.at(latest_generation, header["headend"], header["generation"])
+            next_generation = np.zeros_like(latest_generation)
+            next_generation[new_routers] = latest_generation[new_routers] + 1
             self.merge_vector_clock(next_generation)
             self._pacer.request_step(now_s, is_urgent=False)
 
@@ -247,7 +248,7 @@ class Forwarder:
         if now_s < self.get_next_deadline():
             return {}
         if now_s >= self._ingress.renew_at_s:
-            self._ingress.renew_lease(self._topology.router_count, self._settings.cycle_s, now_s)
+            self._ingress.renew_lease(now_s)
         updates = self._run_step(now_s) if now_s >= self._pacer.get_next_deadline() else {}
         leases = self._renewals.advance(lambda router: self._get_sent_flows(router).header, now_s)
         if now_s >= self._lease_check_at_s and not leases:
@@ -262,7 +263,8 @@ class Forwarder:
 
     def _run_step(self, now_s: float) -> dict[int, FlowUpdate]:
         is_full_step = self._pacer.start_step(now_s)
-        if (flows := self._ingress.take_flows()) is not None:
+        flows = self._ingress.take_flows(self._header["headend"], self._topology.router_count)
+        if flows is not None:
             self._received[self._config.router] = flows
         updates = {}
         for port, flows in enumerate(self._forward_flows(now_s)):

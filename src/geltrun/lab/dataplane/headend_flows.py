@@ -5,8 +5,8 @@ import math
 import numpy as np
 
 from geltrun.lab.dataplane.pacing import StepPacer
-from geltrun.lab.dataplane.renewals import RenewalTree
-from geltrun.model.arrays import FloatArray, compute_row_lengths
+from geltrun.lab.dataplane.renewals import ROUND_MARGIN_S, RenewalTree, compute_round_time
+from geltrun.model.arrays import FloatArray, IntArray, compute_row_lengths
 from geltrun.model.classes import TrafficClass
 from geltrun.model.flows import FLOW_HEADER, NO_FLOWS, Flows
 from geltrun.model.limits import MAX_TIME_S
@@ -19,7 +19,8 @@ class HeadendFlows:
         # Starting from the clock keeps generations increasing across restarts and lost disks.
         self.generation = max(int(now_s * 1e6), 0)
         self.policies, self._path_flow_gbps = NO_POLICIES, NO_FLOWS.rate_gbps
-        self._sent_flows, self._is_unsent = NO_FLOWS, False
+        self._is_unsent = False
+        self._resends_flows = True  # to renew their lease, instead of using the tree
         self._expires_at_s = math.inf
         self.promised_until_s = -math.inf  # the lease of this generation, as others have been told
         self._sent_until_s = math.inf  # likewise, of the flows that they hold
@@ -40,33 +41,43 @@ class HeadendFlows:
 
     def set_expiry(self, expires_at_s: float, now_s: float) -> None:
         """Unless a generation has just started, it must be at least ``promised_until_s``."""
-        self._expires_at_s = expires_at_s
-        if not self._is_unsent and expires_at_s > self.promised_until_s > -math.inf:
-            # A renewal waits for a change of the flows, as long as it can.
-            renew_at_s = self.promised_until_s - self._pacer.renewal_margin_s
-            self.renew_at_s = max(renew_at_s, now_s) if renew_at_s < MAX_TIME_S else math.inf
+        self._expires_at_s, promised_until_s = expires_at_s, self.promised_until_s
+        if self._is_unsent or not -math.inf < promised_until_s < min(expires_at_s, MAX_TIME_S):
+            return
+        # A renewal waits for a change of the flows, as long as it can.
+        if self._resends_flows:
+            renew_at_s = max(promised_until_s - self._pacer.renewal_margin_s, now_s)
+        else:
+            renew_at_s = compute_round_time(promised_until_s, now_s)
+        self.renew_at_s = min(self.renew_at_s, renew_at_s)
 
-    def renew_lease(self, router_count: int, cycle_s: float, now_s: float) -> None:
-        """Call it at ``renew_at_s``. It resends the flows if that takes fewer messages.
-
-        It also resends them for the lease of a plan, which grows by whole cycles. That is rare, and
-        is the only renewal while routers of version 0.5.0, which have no tree, are present.
-        """
-        is_wide = np.count_nonzero(np.bincount(self._sent_flows.segment)) >= router_count - 1
-        if is_wide and self._expires_at_s - self.promised_until_s < cycle_s / 2:
+    def renew_lease(self, now_s: float) -> None:
+        """Call it at ``renew_at_s``."""
+        if self._resends_flows:
+            self._request_sending(now_s)
+        else:
             self._renewals.renew_lease(self.generation, self._expires_at_s, now_s)
             self._sent_until_s = self.promised_until_s = self._expires_at_s
             self.renew_at_s = math.inf
-        else:
-            self._request_sending(now_s)
 
-    def take_flows(self) -> Flows | None:
-        """Return the flows, if a step must send them."""
+    def take_flows(self, transit_headend: IntArray, router_count: int) -> Flows | None:
+        """Return the flows, if a step must send them.
+
+        A round of the tree costs a message per router, which the headends share. Resending costs
+        each of them one per arc. In short cycles, it is also faster.
+        """
         if not self._is_unsent:
             return None
-        self._is_unsent, self._sent_flows = False, self._build_flows()
+        self._is_unsent = False
         self._sent_until_s = self.promised_until_s = self._expires_at_s
-        return self._sent_flows
+        flows = self._build_flows()
+        arc_count = np.count_nonzero(np.bincount(flows.segment))
+        headend_count = np.count_nonzero(np.bincount(transit_headend)) or 1
+        self._resends_flows = (
+            int(arc_count * headend_count) < router_count - 1
+            or self._pacer.renewal_margin_s < ROUND_MARGIN_S
+        )
+        return flows
 
     def _request_sending(self, now_s: float) -> None:
         self._is_unsent, self.renew_at_s = True, math.inf

@@ -20,11 +20,15 @@ from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_ze
 from geltrun.model.flows import FlowLeases, LeaseKind
 from geltrun.model.topology import Topology
 
-ROUND_INTERVAL_S = 2.0  # all headends start their renewals at multiples of this
+# A round costs as much for one renewal as for all. So headends renew together, at multiples of the
+# first interval, or of the second if their leases are too short for that.
+RENEWAL_INTERVAL_S, ROUND_INTERVAL_S = 8.0, 2.0
 HOP_DELAY_S = 0.05  # a router collects its children's renewals for this long
 ROOT_DELAY_S = 0.5  # and the root for this long
 REQUEST_MARGIN_S = 6.0  # requests start this long before an expiry, and each lasts as long
 REQUEST_INTERVAL_S = REQUEST_MARGIN_S / 2
+# A round starts at least this long before an expiry, so that no request is answered before it.
+ROUND_MARGIN_S = REQUEST_MARGIN_S + REQUEST_INTERVAL_S + ROUND_INTERVAL_S
 
 FlowHeader = np.ndarray[Any, Any]
 
@@ -32,6 +36,18 @@ FlowHeader = np.ndarray[Any, Any]
 class _Request(NamedTuple):
     time_s: float
     leases: FlowLeases  # those that the neighbour is known to have
+
+
+class _TreePosition(NamedTuple):
+    parent: int  # -1 at the root
+    children: list[int]
+    height: int  # the hops to its farthest descendant
+
+
+def compute_round_time(expires_at_s: float, now_s: float) -> float:
+    """Return when to renew a lease that ends at ``expires_at_s``."""
+    last_s = (expires_at_s - ROUND_MARGIN_S) // RENEWAL_INTERVAL_S * RENEWAL_INTERVAL_S
+    return max(last_s, math.ceil(now_s / ROUND_INTERVAL_S) * ROUND_INTERVAL_S)
 
 
 class RenewalTree:
@@ -43,30 +59,31 @@ class RenewalTree:
         self._ascend_at_s = self._descend_at_s = self._answer_at_s = math.inf
         self._requests: dict[int, _Request] = {}  # by neighbour, the last
         self._down_links: Collection[int] = ()
-        self._parent: IntArray | None = None  # [router], computed when it is needed
+        self._position: _TreePosition | None = None  # computed when it is needed
         self.set_topology(topology)
 
     def set_topology(self, topology: Topology) -> None:
         self._topology, self._requests = topology, {}
         self._known = _resize_leases(self._known, topology.router_count)
         self._announced = _resize_leases(self._announced, topology.router_count)
-        self._parent = None
+        self._position = None
 
     def set_down_links(self, down_links: Collection[int]) -> None:
         self._down_links = down_links
-        self._parent = None
+        self._position = None
 
     def renew_lease(self, generation: int, expires_at_s: float, now_s: float) -> None:
         """Extend the lease of this headend's flows of ``generation``."""
         self._known.generation[self._router] = generation
         self._known.expires_at_s[self._router] = expires_at_s
-        round_at_s = (now_s // ROUND_INTERVAL_S + 1) * ROUND_INTERVAL_S
-        self._schedule_reports(round_at_s, now_s)
+        # Its children report first, so that it sends one report for all.
+        self._schedule_reports(now_s + HOP_DELAY_S * self._find_position().height, now_s)
 
     def receive_leases(self, neighbour: int, leases: FlowLeases, now_s: float) -> None:
         is_announcement = leases.kind is LeaseKind.ANNOUNCEMENT
         if _merge_leases(self._known, leases):
-            self._schedule_reports(math.inf if is_announcement else now_s + HOP_DELAY_S, now_s)
+            has_report = is_announcement or self._ascend_at_s < now_s + ROUND_INTERVAL_S
+            self._schedule_reports(math.inf if has_report else now_s + HOP_DELAY_S, now_s)
         if is_announcement and _merge_leases(self._announced, leases):
             self._descend_at_s = now_s
         if leases.kind is LeaseKind.REQUEST:
@@ -95,14 +112,11 @@ class RenewalTree:
         """Return the leases to send, by neighbour. ``get_sent_header`` takes a neighbour."""
         if now_s < self.get_next_deadline():
             return {}
-        if self._parent is None:
-            self._parent = _build_tree(self._topology, self._down_links, self._router)
-        parent, messages = int(self._parent[self._router]), {}
+        (parent, children, _), messages = self._find_position(), {}
         if now_s >= self._descend_at_s:
             self._descend_at_s = math.inf
             if parent < 0:
                 _merge_leases(self._announced, self._known)
-            children = np.flatnonzero(self._parent == self._router).tolist()
             messages = dict.fromkeys(children, _copy_leases(self._announced))
         if now_s >= self._ascend_at_s:
             self._ascend_at_s = math.inf
@@ -122,6 +136,11 @@ class RenewalTree:
                 messages[neighbour] = leases = _copy_leases(self._known)
                 self._requests[neighbour] = self._requests[neighbour]._replace(leases=leases)
         return messages
+
+    def _find_position(self) -> _TreePosition:
+        if not self._position:
+            self._position = _find_tree_position(self._topology, self._down_links, self._router)
+        return self._position
 
     def _has_needed_renewal(self, neighbour: int, sent_header: FlowHeader, now_s: float) -> bool:
         """A flow needs one if the neighbour's next request would be for it too."""
@@ -150,12 +169,18 @@ def _compute_expiry(leases: FlowLeases, header: FlowHeader) -> FloatArray:
     return expires_at_s
 
 
-def _build_tree(topology: Topology, down_links: Collection[int], router: int) -> IntArray:
-    """Return each router's parent, or -1. The root is the first router that ``router`` reaches."""
-    is_live = topology.find_connecting_arcs([e for e in down_links if 0 <= e < topology.link_count])
+def _find_tree_position(
+    topology: Topology, down_links: Collection[int], router: int
+) -> _TreePosition:
+    """The root is the first router that ``router`` reaches."""
+    is_live = topology.find_connecting_arcs(topology.select_known_links(down_links))
     root = int(topology.find_reachable_routers([router], is_live).argmax())
-    tree_arc = find_tree_arcs(topology, root, is_live)
-    return np.append(topology.arc_tail, -1)[tree_arc]
+    parent = np.append(topology.arc_tail, -1)[find_tree_arcs(topology, root, is_live)]
+    is_descendant, height = parent == router, 0
+    children = np.flatnonzero(is_descendant).tolist()
+    while is_descendant.any():
+        is_descendant, height = is_descendant.take(parent) & (parent >= 0), height + 1
+    return _TreePosition(int(parent[router]), children, height)
 
 
 def _find_later_leases(leases: FlowLeases, other: FlowLeases) -> BoolArray:

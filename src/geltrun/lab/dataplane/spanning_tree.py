@@ -1,10 +1,10 @@
-"""Breadth-first trees of the live arcs."""
+"""Searches of the live arcs."""
 
 from collections.abc import Collection
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, IntArray
+from geltrun.model.arrays import BoolArray, IntArray, resize_with_zeros
 from geltrun.model.topology import Topology
 
 
@@ -23,26 +23,17 @@ def find_tree_arcs(topology: Topology, root: int, is_usable: BoolArray) -> IntAr
 
 
 class UpstreamRouters:
-    """Which routers can send to one router. It searches again only if its tree is affected."""
+    """Which routers can send to one router."""
 
     def __init__(self, router: int) -> None:
         self._router = router
-        self._topology: Topology | None = None
-        self._tree_links: frozenset[int] = frozenset()  # those that were up at the last search
-        self._disconnected_routers: frozenset[int] = frozenset()
+        self._was_upstream: BoolArray = np.ones(0, bool)  # a router beyond its end was too
 
     def find_new_cuts(self, topology: Topology, down_links: Collection[int]) -> frozenset[int]:
         """Return the routers that are cut off, and were not at the last call."""
-        previous = self._disconnected_routers
-        if topology is self._topology and not previous and self._tree_links.isdisjoint(down_links):
-            return frozenset()
-        links = [link for link in down_links if 0 <= link < topology.link_count]
-        is_reverse_live = (topology.compute_arc_capacity(links) > 0).reshape(-1, 2)[:, ::-1].ravel()
-        tree_arc = find_tree_arcs(topology, self._router, is_reverse_live)
-        is_tree_link = np.isin(topology.link_bundle, tree_arc // 2)
-        self._topology = topology
-        self._tree_links = frozenset(np.flatnonzero(is_tree_link).tolist()).difference(links)
-        self._disconnected_routers = frozenset(np.flatnonzero(tree_arc < 0).tolist()) - {
-            self._router
-        }
-        return self._disconnected_routers - previous
+        capacity_gbps = topology.compute_arc_capacity(topology.select_known_links(down_links))
+        is_reverse_live = (capacity_gbps > 0).reshape(-1, 2)[:, ::-1].ravel()
+        is_upstream = topology.find_reachable_routers([self._router], is_reverse_live)
+        was_cut = resize_with_zeros(~self._was_upstream, topology.router_count)
+        self._was_upstream = is_upstream
+        return frozenset(np.flatnonzero(~(is_upstream | was_cut)).tolist())
