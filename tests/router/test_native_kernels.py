@@ -117,3 +117,12 @@ def test_a_router_loads_the_kernels_without_numba():
     )
     output = subprocess.check_output([sys.executable, "-c", program], env=os.environ, text=True)
     assert output.split() == ["True", "False", "False"]
+
+
+@pytest.mark.parametrize("index_name", ["arc", "hop_path", "path_demand"])
+@pytest.mark.parametrize("value", [-1, 3, 2**40])
+def test_an_index_outside_its_array_raises(index_name, value):
+    fitter = PolicyFitter(build_policies([[[0, 1, 2]]], [1], [5]), None)
+    fitter._paths.packed_indexes[{"arc": 2, "hop_path": 5, "path_demand": 6}[index_name]] = value
+    with pytest.raises(ValueError, match="route_traffic failed on arrays of shapes"):
+        fitting.route_traffic(fitter._traffic, np.ones(1), np.ones(1), np.ones(3))

@@ -18,6 +18,8 @@ from geltrun.router import fitting
 from geltrun.router.native.kernel import Kernel
 
 _OPTIONS = {"error_model": "numpy", "boundscheck": True, "no_cfunc_wrapper": True}
+_UNCHECKED_OPTIONS = _OPTIONS | {"boundscheck": False}  # for the methods of ``_Paths``
+_MAX_INDEX = 2**31
 _TRAFFIC_ARRAY_COUNT = 6
 _LIBRARY_SYMBOLS = "calloc", "exp", "floor", "free", "log", "malloc"
 # What numba's code needs of its runtime, without atomic operations. The first word of a block is
@@ -79,12 +81,16 @@ end:
 
 
 class _Paths(NamedTuple):
-    """A ``PathSet`` in compiled code. ``_METHODS`` are its methods."""
+    """A ``PathSet`` in compiled code. ``_METHODS`` are its methods.
+
+    ``_read_traffic`` has checked its indexes, so a method checks only the length of its argument.
+    """
 
     arc: Any
     hop_path: Any
     path_demand: Any
     demand_count: int
+    arc_count: int
 
 
 class _Traffic(NamedTuple):
@@ -94,6 +100,20 @@ class _Traffic(NamedTuple):
     demand_gbps: Any
 
 
+def _check_length(length: Any, min_length: Any) -> None:
+    if length < min_length:
+        raise IndexError
+
+
+def _count_indexes(index: Any) -> Any:
+    """Return the length of the shortest array that has every element of the unsigned ``index``."""
+    maximum = np.uint64(0)
+    for each in index:
+        maximum = max(maximum, each)
+    _check_length(_MAX_INDEX, maximum)
+    return np.int64(maximum) + 1 if len(index) else 0
+
+
 def _add_indexed(total: Any, target: Any, value: Any, source: Any) -> Any:
     for index in range(len(target)):
         total[target[index]] += value[source[index]]
@@ -101,15 +121,19 @@ def _add_indexed(total: Any, target: Any, value: Any, source: Any) -> Any:
 
 
 def compute_arc_load(paths: Any, path_flow: Any, arc_count: Any) -> Any:
+    _check_length(arc_count, paths.arc_count)
+    _check_length(len(path_flow), len(paths.path_demand))
     return _add_indexed(np.zeros(arc_count), paths.arc, path_flow, paths.hop_path)
 
 
 def sum_along_paths(paths: Any, arc_value: Any) -> Any:
+    _check_length(len(arc_value), paths.arc_count)
     return _add_indexed(np.zeros(len(paths.path_demand)), paths.hop_path, arc_value, paths.arc)
 
 
 def sum_by_demand(paths: Any, path_value: Any) -> Any:
     total, demand = np.zeros(paths.demand_count), paths.path_demand
+    _check_length(len(path_value), len(demand))
     for path in range(len(demand)):
         total[demand[path]] += path_value[path]
     return total
@@ -117,6 +141,7 @@ def sum_by_demand(paths: Any, path_value: Any) -> Any:
 
 def compute_path_minimum(paths: Any, arc_value: Any) -> Any:
     minimum, path, arc = np.full(len(paths.path_demand), np.inf), paths.hop_path, paths.arc
+    _check_length(len(arc_value), paths.arc_count)
     for hop in range(len(arc)):
         minimum[path[hop]] = min(minimum[path[hop]], arc_value[arc[hop]])
     return minimum
@@ -124,6 +149,7 @@ def compute_path_minimum(paths: Any, arc_value: Any) -> Any:
 
 def compute_demand_minimum(paths: Any, path_value: Any) -> Any:
     minimum, demand = np.full(paths.demand_count, np.inf), paths.path_demand
+    _check_length(len(path_value), len(demand))
     for path in range(len(demand)):
         minimum[demand[path]] = min(minimum[demand[path]], path_value[path])
     return minimum
@@ -131,6 +157,7 @@ def compute_demand_minimum(paths: Any, path_value: Any) -> Any:
 
 def repeat_by_path(paths: Any, demand_value: Any) -> Any:
     value, demand = np.empty(len(paths.path_demand)), paths.path_demand
+    _check_length(len(demand_value), paths.demand_count)
     for path in range(len(demand)):
         value[path] = demand_value[demand[path]]
     return value
@@ -169,12 +196,16 @@ def _read_array(descriptors: Any, index: int, dtype: Any) -> Any:
 def _read_traffic(descriptors: Any) -> _Traffic:
     """Unsigned indexes spare each access the test for a negative one."""
     demand_gbps = _read_array(descriptors, 5, np.float64)
-    paths = _Paths(
+    arc, hop_path, path_demand = (
         _read_array(descriptors, 0, np.uint64),
         _read_array(descriptors, 1, np.uint64),
         _read_array(descriptors, 2, np.uint64),
-        len(demand_gbps),
     )
+    _check_length(len(hop_path), len(arc))
+    _check_length(len(arc), len(hop_path))
+    _check_length(len(path_demand), _count_indexes(hop_path))
+    _check_length(len(demand_gbps), _count_indexes(path_demand))
+    paths = _Paths(arc, hop_path, path_demand, len(demand_gbps), _count_indexes(arc))
     split, latency_ms = (
         _read_array(descriptors, 3, np.float64),
         _read_array(descriptors, 4, np.float64),
@@ -221,13 +252,15 @@ def _register_method(method: Callable[..., Any]) -> None:
     def select_method(paths: Any, *_: Any) -> Any:
         return method if paths.instance_class is _Paths else None
 
-    overload_method(types.BaseNamedTuple, method.__name__, jit_options=_OPTIONS)(select_method)
+    options = _UNCHECKED_OPTIONS
+    overload_method(types.BaseNamedTuple, method.__name__, jit_options=options)(select_method)
 
 
 def compile_kernels() -> bytes:
     """Return the object file. Call it at most once in a process."""
     functions: set[object] = {
-        _add_indexed,
+        _check_length,
+        _count_indexes,
         _read_array,
         _read_traffic,
         _read_floats,
@@ -239,6 +272,7 @@ def compile_kernels() -> bytes:
     overload(arrays.replace_values, _OPTIONS)(wraps(replace_values)(lambda *_: replace_values))
     for function in functions - {arrays.replace_values}:
         register_jitable(**_OPTIONS)(function)
+    register_jitable(**_UNCHECKED_OPTIONS)(_add_indexed)
     for method in _METHODS:
         _register_method(method)
     program = llvm.parse_assembly(_RUNTIME)
