@@ -79,6 +79,7 @@ def test_a_solve_follows_the_earlier_routings():
 def test_a_solve_from_the_outage_does_not_replace_the_earlier_routings():
     cluster, shares = start_outage()
     cluster.run_until(SETTINGS.get_cycle_start(1) + 1)
+    cluster.environment.draw_solve_duration = lambda _: 2 * SOLVE_DURATION_S  # of the next one
     set_outage(cluster, is_cut=False, is_active=False)
     run_seconds(cluster, 3)
 
@@ -158,3 +159,12 @@ def test_a_router_that_answers_before_it_hears_of_its_revocation_causes_no_campa
     run_seconds(cluster, 20)
     assert list_kinds(cluster, SITES) == ["plan"] * len(SITES)
     assert list_events(cluster, FenceAccepted)[-1].election_id == election_id
+
+
+def test_a_solve_from_the_outage_does_not_delay_the_next_one():
+    cluster, shares = start_outage()
+    cluster.run_until(SETTINGS.get_cycle_start(1) + 1)
+    set_outage(cluster, is_cut=False, is_active=False)
+    run_seconds(cluster, 3 + SOLVE_DURATION_S)
+    assert list_shares(cluster) != pytest.approx(shares)
+    assert sum(list_shares(cluster)) == pytest.approx(1)

@@ -175,3 +175,20 @@ def test_a_first_result_for_shares_that_have_since_grown_is_solved_again(is_firs
     report_share(0.9, 331)
     assert scheduler.finish_job(job.run()) is not is_first
     assert not is_first or run_job(scheduler, 332) == "telemetry"
+
+
+def test_failures_preempt_jobs_only_until_those_have_taken_as_long_as_a_solve():
+    scheduler, is_preempted = start_scheduler(), []
+    scheduler.record_solve_end(1.0)
+    set_rates(scheduler, 27, 2, 300)
+    for link, start_s in enumerate([300.0, 300.4, 300.8, 301.2]):
+        job = start_job(scheduler, start_s)
+        scheduler.set_link_state(LinkState(frozenset([link])), start_s + 0.4)
+        is_preempted.append(scheduler.is_preempted(job.inputs))
+        if is_preempted[-1]:
+            scheduler.cancel_job(job, start_s + 0.4)
+            scheduler.repeat_request(job.trigger, job.triggered_at_s)
+            assert not job.run().routings
+    assert is_preempted == [True, True, True, False]
+    assert (job.trigger, job.triggered_at_s) == ("telemetry", 300)
+    assert scheduler.finish_job(job.run())

@@ -249,18 +249,44 @@ class Controller:
 
     def finish_planning(self, result: PlanningResult, now_s: float) -> None:
         """Roll ``result`` out. After a failure the last plans stay, and their leases run down."""
+        if result.cancellation.is_requested:
+            return
         self._scheduler.record_solve_end(now_s)
         self._scheduler.set_installing(True, now_s)  # No estimate of a gain delays the plans.
         if not self._scheduler.finish_job(result):
             return
         capacity_gbps = self._scheduler.compute_capacity()
         if result.routings and self._restoration.is_superseded(result, capacity_gbps):
-            self._scheduler.record_reservation_change(now_s)
-            if self._rollout and self._rollout.result.inputs.cycle == result.inputs.cycle:
-                return
-            result = self._restoration.take_result(
-                result.inputs.cycle, result.trigger, result.triggered_at_s, now_s
-            )
+            self._keep_restored_routings(result, now_s)
+        else:
+            self._start_rollout(result, now_s)
+
+    def advance(self, now_s: float) -> list[RouterRequest]:
+        """Return the requests to send now."""
+        self._now_s, monitor = now_s, self._monitor
+        self._scheduler.defer_gain()
+        has_new_shares = self._apply_statuses(now_s)
+        if now_s >= monitor.takeover_at_s:
+            self._take_over(now_s)
+        polls = monitor.advance(self._election.election_id, self._has_telemetry(now_s), now_s)
+        if self._link_state.set_answering_routers(monitor.answering_routers):
+            self._apply_link_state(now_s)
+        cut = monitor.disconnected_routers, monitor.cut_at_s, monitor.revocable_at_s
+        if self._election.set_cut(*cut):
+            self._timer_at_s = now_s
+        is_due = now_s >= min(self._batch_at_s, self._timer_at_s)
+        requests = self._advance_sessions(now_s) if is_due else []
+        if is_due or has_new_shares:
+            self._cancel_outdated_job(now_s)
+        self._scheduler.set_installing(self._is_installing(), now_s)
+        return [*polls, *requests]
+
+    def get_next_deadline(self) -> float:
+        """Return when to call ``advance`` and ``start_planning``."""
+        start_s = max(self._scheduler.get_start_time(self._now_s), self._compute_hold_time())
+        return min(self._batch_at_s, self._timer_at_s, self._monitor.get_next_deadline(), start_s)
+
+    def _start_rollout(self, result: PlanningResult, now_s: float) -> None:
         rollout = self._build_rollout(result, now_s)
         predates_freeze = self.is_frozen and result.inputs.frozen_routings is None
         if result.routings and not predates_freeze and now_s <= rollout.bridge_at_s:
@@ -272,28 +298,24 @@ class Controller:
         elif not self.is_standby:
             self._log(rollout.build_event(now_s))
 
-    def advance(self, now_s: float) -> list[RouterRequest]:
-        """Return the requests to send now."""
-        self._now_s, monitor = now_s, self._monitor
-        self._scheduler.defer_gain()
-        self._apply_statuses(now_s)
-        if now_s >= monitor.takeover_at_s:
-            self._take_over(now_s)
-        polls = monitor.advance(self._election.election_id, self._has_telemetry(now_s), now_s)
-        if self._link_state.set_answering_routers(monitor.answering_routers):
-            self._apply_link_state(now_s)
-        cut = monitor.disconnected_routers, monitor.cut_at_s, monitor.revocable_at_s
-        if self._election.set_cut(*cut):
-            self._timer_at_s = now_s
-        is_due = now_s >= min(self._batch_at_s, self._timer_at_s)
-        requests = self._advance_sessions(now_s) if is_due else []
-        self._scheduler.set_installing(self._is_installing(), now_s)
-        return [*polls, *requests]
+    def _keep_restored_routings(self, job: PlanningJob | PlanningResult, now_s: float) -> None:
+        """They supersede ``job``, and renew the leases in its place."""
+        self._scheduler.record_reservation_change(now_s)
+        if not (self._rollout and self._rollout.result.inputs.cycle == job.inputs.cycle):
+            origin = job.inputs.cycle, job.trigger, job.triggered_at_s
+            self._start_rollout(self._restoration.take_result(*origin, now_s), now_s)
 
-    def get_next_deadline(self) -> float:
-        """Return when to call ``advance`` and ``start_planning``."""
-        start_s = max(self._scheduler.get_start_time(self._now_s), self._compute_hold_time())
-        return min(self._batch_at_s, self._timer_at_s, self._monitor.get_next_deadline(), start_s)
+    def _cancel_outdated_job(self, now_s: float) -> None:
+        """Cancel the running job if ``finish_planning`` would discard its result."""
+        scheduler = self._scheduler
+        if not (job := scheduler.running_job):
+            return
+        if scheduler.is_preempted(job.inputs):
+            scheduler.cancel_job(job, now_s)
+            scheduler.repeat_request(job.trigger, job.triggered_at_s)
+        elif self._restoration.is_job_superseded(job, scheduler.compute_capacity()):
+            scheduler.cancel_job(job, now_s)
+            self._keep_restored_routings(job, now_s)
 
     def _compute_hold_time(self) -> float:
         """A router without traffic may have an idle plan, which only its status shows."""
@@ -399,17 +421,17 @@ class Controller:
             self._timer_at_s = now_s
         self._has_new_link_state |= self._link_state.merge_status(status, requested_at_s, now_s)
 
-    def _apply_statuses(self, now_s: float) -> None:
-        """Statuses that arrive together cost one estimate of the gain."""
+    def _apply_statuses(self, now_s: float) -> bool:
+        """Return whether the shares have changed. Statuses that arrive together share the work."""
         if self._has_new_steps:
             self._has_new_steps = False
             estimate = self._estimator.compute_estimate(self._estimated_cycle)
             self._scheduler.revise_estimate(estimate, now_s)
         if self._has_new_link_state:
             self._apply_link_state(now_s)
-        for router, granted_units in self._granted_units.items():
-            self._scheduler.set_granted_units(router, granted_units, now_s)
-        self._granted_units.clear()
+        reports, self._granted_units = self._granted_units.items(), {}
+        is_merged = [self._scheduler.set_granted_units(*report, now_s) for report in reports]
+        return any(is_merged)
 
     def _apply_link_state(self, now_s: float) -> None:
         database, self._has_new_link_state = self._link_state.database, False

@@ -4,7 +4,7 @@ import copy
 import logging
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -19,6 +19,7 @@ from geltrun.model.link_state import LinkState
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.plan import NO_ALLOWANCE, Routing
 from geltrun.model.traffic import DemandEstimate
+from geltrun.solver.cancellation import Cancellation, SolveCancelledError, allow_cancellation
 from geltrun.te.installed_routings import InstalledRoutings
 from geltrun.te.planner import PlanningError, SliceRouting
 from geltrun.te.replan_gain import MIN_SERVED_FRACTION
@@ -64,6 +65,7 @@ class PlanningResult:
     # Those of the job; None for routings that were not solved for them.
     matrix_gbps: FloatArray | None = None
     capacity_gbps: FloatArray | None = None
+    cancellation: Cancellation = field(default_factory=Cancellation)  # if requested, this is void
 
 
 class PartialReplan(NamedTuple):
@@ -86,6 +88,7 @@ class PlanningJob:
     sites: list[int]
     partial: PartialReplan | None
     budgeted_network: Network | None  # None in the modes without allowances
+    cancellation: Cancellation = field(default_factory=Cancellation)  # the core requests it
 
     @property
     def cycle(self) -> int:
@@ -94,14 +97,18 @@ class PlanningJob:
     def run(self) -> PlanningResult:
         """Solve. This touches no state of the core, so any thread may call it."""
         try:
-            planner, solution = self._compute_routings()
+            with allow_cancellation(self.cancellation):
+                planner, solution = self._compute_routings()
             routings, diagnostics = solution.routings, solution.diagnostics
+        except SolveCancelledError:
+            planner, routings, diagnostics = self.planner, {}, {}
         except PlanningError as error:
             logger.error("planning of cycle %d failed: %s", self.cycle, error)
             planner, routings, diagnostics = self.planner, {}, {"has_failed": 1.0}
         result = PlanningResult(
             self.inputs, self.trigger, self.triggered_at_s, routings, diagnostics, planner
         )
+        result = replace(result, cancellation=self.cancellation)
         if self.inputs.frozen_routings is not None:
             return result
         return replace(result, matrix_gbps=self.matrix_gbps, capacity_gbps=self.capacity_gbps)

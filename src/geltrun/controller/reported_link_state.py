@@ -30,12 +30,12 @@ class _Entries(NamedTuple):
     own: dict[int, Advertisement]  # by index: the router's link advertisement, and intent records
 
     def build_successor(self, status: RouterStatus, changed_indexes: list[int]) -> "_Entries":
-        entries = status.advertisements
-        indexes = (index for index in (*self.own, *changed_indexes) if index < len(entries))
-        own = {
-            index: entries[index]
+        entries, router = status.advertisements, status.router
+        indexes = [index for index in self.own if index < len(entries)] + changed_indexes
+        own: dict[int, Advertisement] = {
+            index: entry
             for index in indexes
-            if entries[index].key == status.router or isinstance(entries[index], IntentRecord)
+            if isinstance(entry := entries[index], IntentRecord) or entry.key == router
         }
         return _Entries(entries, own)
 
@@ -55,6 +55,7 @@ class _BootReport:
     first_received_at_s: float
     clock_s: float
     entries: _Entries
+    is_merged: bool = False  # the database has all of ``entries``, not only the router's own
 
 
 class ReportedLinkState:
@@ -70,19 +71,15 @@ class ReportedLinkState:
         self._received_at_s: dict[
             int, float
         ] = {}  # by router, of its last status, while that counts
-        self._database: LinkStateDatabase | None = None  # None until it is rebuilt
+        self._database = LinkStateDatabase(topology)
+        self._is_outdated = False  # other entries count than when they were merged
 
     @property
     def database(self) -> LinkStateDatabase:
-        """Routers that stop or return together share one rebuild."""
-        if self._database is None:
-            entries = dict[int, Advertisement]((id(each), each) for each in self._stored_intent)
-            for router, reports in self._reports.items():
-                for report in reports.values():
-                    current = self._select_current(router, report.entries)
-                    entries.update(zip(map(id, current), current, strict=True))
-            self._database, self._merged_sources = LinkStateDatabase(self._topology), set()
-            self._database.merge_advertisements(entries.values())
+        """Routers that stop or return together share one update."""
+        if self._is_outdated:
+            self._is_outdated = False
+            self._update_database()
         return self._database
 
     def merge_stored_intent(self, records: list[IntentRecord]) -> None:
@@ -92,8 +89,7 @@ class ReportedLinkState:
     def set_answering_routers(self, routers: Set[int]) -> bool:
         """Return whether the database may have changed."""
         if has_changed := routers != self._answering_routers:
-            self._answering_routers = routers
-            self._database = None
+            self._answering_routers, self._is_outdated = routers, True
         return has_changed
 
     def merge_status(self, status: RouterStatus, requested_at_s: float, now_s: float) -> bool:
@@ -105,9 +101,10 @@ class ReportedLinkState:
         previous = self._last_entries.get(source, _NO_ENTRIES)
         indexes = list_changed_indexes(status.advertisements, previous.complete)
         entries = self._last_entries[source] = previous.build_successor(status, indexes)
+        has_changed = self._merge_entries(source, entries, indexes) or self._is_outdated
         if status.clock_s >= report.clock_s:
             report.clock_s, report.entries = status.clock_s, entries
-        has_changed = self._merge_entries(source, entries, indexes)
+            report.is_merged = source in self._merged_sources
         earlier_nonces = [
             nonce
             for nonce, each in reports.items()
@@ -154,6 +151,38 @@ class ReportedLinkState:
         is_inner = is_reachable[topology.link_source[index]]
         return frozenset(index[is_inner & is_reachable[topology.link_target[index]]].tolist())
 
+    def _update_database(self) -> None:
+        """Merge the entries that count now. Start anew only if one of its own no longer does."""
+        reports = [
+            (report, self._select_current(router, report.entries))
+            for router in sorted(self._reports)  # The reporters have the latest entries.
+            for report in self._reports[router].values()
+        ]
+        if is_rebuilt := self._has_unreported_entry(reports):
+            self._database, self._merged_sources = LinkStateDatabase(self._topology), set()
+        entries = dict[int, Advertisement]((id(each), each) for each in self._stored_intent)
+        for report, current in reports:
+            if is_rebuilt or not report.is_merged:
+                entries.update(zip(map(id, current), current, strict=True))
+                report.is_merged = current is report.entries.complete
+        self._database.merge_advertisements(entries.values())
+
+    def _has_unreported_entry(
+        self, reports: list[tuple[_BootReport, tuple[Advertisement, ...]]]
+    ) -> bool:
+        """Each report is given with the entries of it that count."""
+        known = self._database.advertisements
+        entry_ids = set(map(id, known.values()))
+        own_entries = (report.entries.own.values() for report, _ in reports)
+        for entry in chain(self._stored_intent, *own_entries):
+            if known.get(entry.key) == entry:  # Each reply has another copy of an intent record.
+                entry_ids.discard(id(known[entry.key]))
+        for _, current in reports:
+            if not entry_ids:
+                break
+            entry_ids.difference_update(map(id, current))
+        return bool(entry_ids)
+
     def _discard_boots(self, status: RouterStatus, nonces: list[int]) -> None:
         """A router that reaches at most half of the routers can lack a confirmed intent record."""
         reports, is_live = self._reports[status.router], self._find_live_arcs(status.advertisements)
@@ -162,13 +191,15 @@ class ReportedLinkState:
             reports[nonce].entries = reports[nonce].entries.select_by_type(is_intent=True)
             if has_majority or not reports[nonce].entries.complete:
                 del reports[nonce]
-        self._database = None
+        self._is_outdated = True
 
     def _discard_unconfirmed_intent(self, status: RouterStatus, requested_at_s: float) -> bool:
         """Discard the intent of unresponsive routers, if ``status`` has every confirmed record.
 
         That holds once too few routers are out of its reach to have every copy of such a record.
         """
+        if not self._database.intent_records:
+            return False
         routers = [
             router
             for router in self._received_at_s.keys() - self._answering_routers
@@ -189,25 +220,23 @@ class ReportedLinkState:
             del self._received_at_s[router]
             for report in self._reports[router].values():
                 report.entries = report.entries.select_by_type(is_intent=False)
-        self._database = None
+        self._is_outdated = True
         return self.database.intent_records != previous_records
 
     def _merge_entries(
         self, source: tuple[int, bool], entries: _Entries, indexes: list[int]
     ) -> bool:
         """``indexes`` are those of the entries that the last status of ``source`` lacked."""
-        if (database := self._database) is None:
-            return True
-        current = self._select_current(source[0], entries)
+        database, current = self._database, self._select_current(source[0], entries)
         if current is not entries.complete:
             self._merged_sources.discard(source)
         elif source in self._merged_sources:
-            current = tuple(current[index] for index in indexes)
+            current = tuple(map(current.__getitem__, indexes))
         else:
             self._merged_sources.add(source)
             known_ids = set(map(id, database.advertisements.values()))
             current = tuple(each for each in current if id(each) not in known_ids)
-        return bool(database.merge_advertisements(current))
+        return bool(current and database.merge_advertisements(current))
 
     def _select_current(self, router: int, entries: _Entries) -> tuple[Advertisement, ...]:
         own = entries.own.values()

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.controller.planning_job import PlanningInputs, PlanningResult
+from geltrun.controller.planning_job import PlanningInputs, PlanningJob, PlanningResult
 from geltrun.controller.reachability import find_reachable_pairs
 from geltrun.model.arrays import BoolArray, FloatArray, sum_by_index
 from geltrun.model.deployment import ControllerConfig
@@ -115,14 +115,23 @@ class Restoration:
         They also do if the slice has regained shares since the job started. ``capacity_gbps`` is
         that which a job would have now.
         """
+        return self._supersedes(result, result.routings.keys(), capacity_gbps)
+
+    def is_job_superseded(self, job: PlanningJob, capacity_gbps: FloatArray) -> bool:
+        """Return whether ``is_superseded`` would hold for its result."""
+        return self._supersedes(job, set(job.sites), capacity_gbps)
+
+    def _supersedes(
+        self, job: PlanningJob | PlanningResult, routers: Set[int], capacity_gbps: FloatArray
+    ) -> bool:
         if self._installed is not None or not self._earlier:
             return False
         earlier_gbps = self._get_restored_capacity()
-        if earlier_gbps is not None and result.capacity_gbps is not None:
-            regained_gbps = np.minimum(earlier_gbps, capacity_gbps) - result.capacity_gbps
+        if earlier_gbps is not None and job.capacity_gbps is not None:
+            regained_gbps = np.minimum(earlier_gbps, capacity_gbps) - job.capacity_gbps
             if is_outage(float(regained_gbps.clip(min=0.0) @ self._arc_weight)):
                 return True
-        coverage = self._build_coverage(result.inputs.link_state.down_links, result.routings.keys())
+        coverage = self._build_coverage(job.inputs.link_state.down_links, routers)
         return is_outage(self._compute_gain(coverage))
 
     def _get_restored_capacity(self) -> FloatArray | None:

@@ -105,13 +105,19 @@ class PlanningScheduler:
         self._steps_collected_at_s: float | None = None  # None without a step since the last job
         self._has_discarded_result = self._has_reservation_change = self._has_rolled_out = False
         self._installing_since_s: float | None = None
-        self.solve_s = 0.0  # of the last job
+        self.solve_s = 0.0  # of the last job that was not cancelled
+        self._preempted_s = 0.0  # the duration of the jobs since the last result that was kept
         self._busy_s = 0.0  # of the last job's solve and rollout
 
     @property
     def inputs(self) -> PlanningInputs:
         """Those of the next job. The object is replaced when they change."""
         return self._inputs
+
+    @property
+    def running_job(self) -> PlanningJob | None:
+        job = self._job
+        return job if job and not (self._result or job.cancellation.is_requested) else None
 
     @property
     def has_dynamic_shares(self) -> bool:
@@ -185,12 +191,18 @@ class PlanningScheduler:
         """Take the down links whose other end has yet to report them, or to be cut off."""
         self._has_unconfirmed_failure = not links <= self._get_planned_links()
 
-    def set_granted_units(self, router: int, granted_units: bytes, now_s: float) -> None:
-        inputs, scale = self._inputs, self._settings.reaction_scale
-        if router in inputs.unresponsive_routers:
-            return
-        if not self._shares.merge_report(router, granted_units, inputs.link_state, now_s):
-            return
+    def set_granted_units(self, router: int, granted_units: bytes, now_s: float) -> bool:
+        """Return False if the report is ignored."""
+        inputs = self._inputs
+        is_merged = router not in inputs.unresponsive_routers and self._shares.merge_report(
+            router, granted_units, inputs.link_state, now_s
+        )
+        if is_merged:
+            self._follow_shares(now_s)
+        return is_merged
+
+    def _follow_shares(self, now_s: float) -> None:
+        scale = self._settings.reaction_scale
         self._record_change("shares", now_s)
         if now_s < self._held_until_s:
             held_until_s = min(now_s + SHARE_TRANSFER_S / 2 * scale, self._hold_deadline_s)
@@ -221,8 +233,7 @@ class PlanningScheduler:
 
     def get_start_time(self, now_s: float) -> float:
         """Return when the next job can start; ``math.inf`` if none is needed or one is running."""
-        is_running = self._job is not None and self._result is None
-        if is_running or self._estimate is None or self._inputs.frozen_routings == {}:
+        if self.running_job or self._estimate is None or self._inputs.frozen_routings == {}:
             return math.inf
         earliest_s = self._settings.get_cycle_start(self._inputs.cycle)
         next_cycle_s = self._settings.get_cycle_start(self._inputs.cycle + 1)
@@ -293,12 +304,32 @@ class PlanningScheduler:
         )
         return self._job
 
-    def finish_job(self, result: PlanningResult) -> bool:
-        """Return whether to roll ``result`` out. A failure preempts it, but not twice in a row.
+    def is_preempted(self, job_inputs: PlanningInputs) -> bool:
+        """A failure preempts a job, unless preempted jobs have already taken as long as a solve.
 
-        So do new shares preempt an instance's first result. That may have been planned for the
-        floor after a restart, and would replace the better plans that the routers have resumed.
+        So do new shares preempt an instance's first job. That may have been planned for the floor
+        after a restart, and would replace the better plans that the routers have resumed.
         """
+        if self._has_discarded_result and self._preempted_s >= self.solve_s:
+            return False
+        if not self._inputs.link_state.down_links <= job_inputs.link_state.down_links:
+            return True
+        if self._has_rolled_out or not self._shares.granted_units:
+            return False
+        budget_gbps = float(self._shares.share @ self._capacity_gbps)
+        return self._compute_added_budget() > MAX_FIRST_ADDED_BUDGET * budget_gbps
+
+    def cancel_job(self, job: PlanningJob, now_s: float) -> None:
+        """The next job can start before ``job`` has noticed."""
+        job.cancellation.is_requested = self._has_discarded_result = True
+        self._preempted_s += now_s - self._policy.start_times_s[-1]
+
+    def repeat_request(self, trigger: Trigger, triggered_at_s: float) -> None:
+        """Take those of a preempted job."""
+        self._requests[trigger] = _Request(triggered_at_s, triggered_at_s)
+
+    def finish_job(self, result: PlanningResult) -> bool:
+        """Return whether to roll ``result`` out."""
         self._planner, self._result = result.planner, result
         for row, router in enumerate(self._routers):
             if (
@@ -312,13 +343,10 @@ class PlanningScheduler:
             self._record_change(self._change, self._policy.start_times_s[-1])
         elif "link_state" in self._requests:
             self._update_gain(self._policy.start_times_s[-1])
-        is_stale = not self._inputs.link_state.down_links <= result.inputs.link_state.down_links
-        if not self._has_rolled_out and self._shares.granted_units:
-            budget_gbps = float(self._shares.share @ self._capacity_gbps)
-            is_stale |= self._compute_added_budget() > MAX_FIRST_ADDED_BUDGET * budget_gbps
-        self._has_discarded_result = is_stale and not self._has_discarded_result
+        self._has_discarded_result = self.is_preempted(result.inputs)
+        self._preempted_s = math.inf if self._has_discarded_result else 0.0
         if self._has_discarded_result:
-            self._requests[result.trigger] = _Request(result.triggered_at_s, result.triggered_at_s)
+            self.repeat_request(result.trigger, result.triggered_at_s)
         self._has_rolled_out |= not self._has_discarded_result
         return not self._has_discarded_result
 
@@ -345,7 +373,10 @@ class PlanningScheduler:
             else due_at_s
             for trigger, due_at_s in due_times_s.items()
         )
-        return min(max(due_at_s, earliest_s), due_times_s.get("telemetry", math.inf))
+        cycle_due_at_s = due_times_s.get("telemetry", math.inf)
+        if self._has_discarded_result:  # The next report would preempt the job again.
+            cycle_due_at_s = max(cycle_due_at_s, self._get_collection_end())
+        return min(max(due_at_s, earliest_s), cycle_due_at_s)
 
     def _compute_paced_time(self, request: _Request) -> float:
         gain = max(self._policy.gained_fraction, REPAIR_COST_S / MAX_REPAIR_DELAY_S)

@@ -11,6 +11,7 @@ and ``intent`` (operator records). ``core`` adds the requests that change the re
 import logging
 import math
 from collections.abc import Collection, Iterable
+from itertools import compress
 
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray
@@ -18,16 +19,13 @@ from geltrun.model.codec import compute_digest, decode_value
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.device import NO_LIMITS, DeviceLimits
 from geltrun.model.ingress import IngressState
-from geltrun.model.intent import IntentWrite, OperationalState
+from geltrun.model.intent import IntentRecord, IntentWrite, OperationalState
 from geltrun.model.messages import (
     Advertisement,
-    FrozenShares,
     Generation,
-    GrantReset,
+    LinkAdvertisement,
     LinkStateUpdate,
-    LoanRevocation,
     RouterStatus,
-    ShareRecord,
 )
 from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable
 from geltrun.model.settings import ClusterSettings, Mode
@@ -47,8 +45,8 @@ from geltrun.router.recovery import Recovery, StoreState
 from geltrun.router.shares.inputs import ShareInputs
 from geltrun.router.synchronization import Synchronizer
 
-# The advertisements that no controller reads.
-_SHARE_TYPES = FrozenShares, GrantReset, LoanRevocation, ShareRecord
+# The advertisements that a controller reads.
+_REPORTED_TYPES = frozenset([LinkAdvertisement, Generation, IntentRecord])
 
 logger = logging.getLogger(__name__)
 
@@ -347,7 +345,8 @@ class ControlState:
     def _select_reported_advertisements(self) -> tuple[Advertisement, ...]:
         if (version := self._database.version) != self._reported[0]:
             entries = self._database.advertisements.values()
-            self._reported = version, tuple(e for e in entries if not isinstance(e, _SHARE_TYPES))
+            is_reported = map(_REPORTED_TYPES.__contains__, map(type, entries))  # of thousands
+            self._reported = version, tuple(compress(entries, is_reported))
         return self._reported[1]
 
     def _decode_record(self, content: bytes | None) -> RouterRecord | None:

@@ -8,11 +8,12 @@ rest waits for its next push, at most ``PUSH_INTERVAL_S``.
 """
 
 import math
-from collections.abc import Iterable
+
+import numpy as np
 
 from geltrun.model.deployment import RouterConfig
-from geltrun.model.link_state import LinkStateDatabase, select_changed_entries
-from geltrun.model.messages import REPORTER_COUNT, Advertisement, LinkAdvertisement, RouterStatus
+from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.messages import REPORTER_COUNT, RouterStatus
 
 PUSH_INTERVAL_S = 2.0
 
@@ -21,6 +22,7 @@ class StatusPacer:
     def __init__(self, database: LinkStateDatabase) -> None:
         self._database = database
         self._pushed: RouterStatus | None = None
+        self._own_state: object = None  # of that status
         self._link_state_at_s = -math.inf  # when a push last had new advertisements
         self.due_at_s = math.inf  # when to push the status that was withheld
 
@@ -33,37 +35,29 @@ class StatusPacer:
         self._pushed, self.due_at_s = None, math.inf
 
     def decide_push(self, status: RouterStatus, config: RouterConfig, now_s: float) -> bool:
-        """Take a changed status, and return whether to push it now."""
-        pushed = self._pushed
+        """Take a changed status, which has the database's entries. Return whether to push it."""
+        pushed, own_state = self._pushed, self._select_own_state(status)
         has_link_state = pushed is None or pushed.advertisements != status.advertisements
         if (
             pushed is None
             or (has_link_state and abs(now_s - self._link_state_at_s) > 2 * PUSH_INTERVAL_S)
+            or own_state != self._own_state
             or self._is_reporter(config)
-            or _has_own_change(pushed, status)
         ):
-            self._pushed, self.due_at_s = status, math.inf
+            self._pushed, self._own_state, self.due_at_s = status, own_state, math.inf
             self._link_state_at_s = now_s if has_link_state else self._link_state_at_s
             return True
         self.due_at_s = min(self.due_at_s, now_s + PUSH_INTERVAL_S)
         return False
 
     def _is_reporter(self, config: RouterConfig) -> bool:
-        routers = [
-            s for s in config.network.find_slice_routers(config.slice_index) if s < config.router
-        ]
-        is_reachable = self._database.find_reachable_routers(config.router)
-        return bool(is_reachable[routers].sum() < REPORTER_COUNT)
+        is_member = config.network.router_slice[: config.router] == config.slice_index
+        is_reachable = self._database.find_reachable_routers(config.router)[: config.router]
+        return bool(np.count_nonzero(is_member & is_reachable) < REPORTER_COUNT)
 
-
-def _has_own_change(pushed: RouterStatus, status: RouterStatus) -> bool:
-    """Commands and generations are rare, so they count too."""
-    old, new = pushed.advertisements, status.advertisements
-    old_state = _select_own_state(pushed, select_changed_entries(old, new))
-    return old_state != _select_own_state(status, select_changed_entries(new, old))
-
-
-def _select_own_state(status: RouterStatus, entries: Iterable[Advertisement]) -> object:
-    own = [e for e in entries if not isinstance(e, LinkAdvertisement) or e.origin == status.router]
-    fields = status.kind, status.deployment_id, status.has_failed_write, status.step_report
-    return fields, own
+    def _select_own_state(self, status: RouterStatus) -> object:
+        """Commands and generations are rare, so they count too."""
+        database = self._database
+        fields = status.kind, status.deployment_id, status.has_failed_write, status.step_report
+        entry = database.advertisements.get(status.router)
+        return fields, entry, database.intent_records, database.generations.copy()

@@ -7,9 +7,11 @@ A node of version 0.5.0 sets no cursor, and so is sent everything.
 
 import secrets
 from dataclasses import replace
+from itertools import takewhile
 
 from geltrun.model.errors import InputError
-from geltrun.model.messages import LinkAdvertisement, RouterReply, RouterRequest
+from geltrun.model.link_state import select_changed_entries
+from geltrun.model.messages import Advertisement, LinkAdvertisement, RouterReply, RouterRequest
 from geltrun.model.plan import Plan
 from geltrun.protocols.rpc.control_messages import (
     decode_reply,
@@ -70,7 +72,10 @@ class ServerState:
     def __init__(self) -> None:
         # The cursors of an earlier process are outside this one's range.
         self._first_cursor = self._cursor = secrets.randbits(62) + 1
-        self._entries: dict[int, tuple[LinkAdvertisement, int]] = {}  # by origin, with its cursor
+        self._entries: tuple[Advertisement, ...] = ()  # of the last reply
+        # Those by ``id``. Each link advertisement follows its cursor, and these ascend.
+        self._link_entries: dict[int, tuple[int, LinkAdvertisement]] = {}
+        self._other_entries: dict[int, Advertisement] = {}
         self._plan: Plan | None = None  # the last acknowledged one
 
     def decode_request(self, message: control_pb2.RouterRequest) -> RouterRequest:
@@ -88,19 +93,26 @@ class ServerState:
         if isinstance(request, Plan) and not reply.refusal:
             self._plan = request
         is_delta = self._first_cursor <= cursor <= self._cursor
-        # A held reply can be older than the last one, so the entries are those of this status.
-        entries, previous, self._entries = [], self._entries, {}
-        for entry in reply.status.advertisements:
-            if isinstance(entry, LinkAdvertisement):
-                known = previous.get(entry.origin)
-                if known is None or known[0] is not entry:
-                    self._cursor += 1
-                    known = entry, self._cursor
-                self._entries[entry.origin] = known
-                if is_delta and known[1] <= cursor:
-                    continue
-            entries.append(entry)
-        status = replace(reply.status, advertisements=tuple(entries))
+        self._follow_entries(entries := reply.status.advertisements)
+        if is_delta:
+            added = takewhile(lambda each: each[0] > cursor, reversed(self._link_entries.values()))
+            entries = *reversed([entry for _, entry in added]), *self._other_entries.values()
+        status = replace(reply.status, advertisements=entries)
         message = encode_reply(replace(reply, status=status))
         message.cursor, message.is_delta = self._cursor, is_delta
         return message
+
+    def _follow_entries(self, entries: tuple[Advertisement, ...]) -> None:
+        """Give each changed link advertisement a new cursor, also an older one of a held reply."""
+        previous, self._entries = self._entries, entries
+        changed = {id(entry): entry for entry in select_changed_entries(entries, previous)}
+        for entry_id in map(id, select_changed_entries(previous, entries)):
+            if changed.pop(entry_id, None) is None:  # Otherwise only its index has changed.
+                self._link_entries.pop(entry_id, None)
+                self._other_entries.pop(entry_id, None)
+        for entry_id, entry in changed.items():
+            if isinstance(entry, LinkAdvertisement):
+                self._cursor += 1
+                self._link_entries[entry_id] = self._cursor, entry
+            else:
+                self._other_entries[entry_id] = entry
