@@ -90,7 +90,7 @@ def test_a_backward_clock_step_delays_a_batch_by_one_interval():
 
 def test_a_backward_clock_step_delays_a_heal_by_one_quiet_time():
     flooder, _ = build_flooder()
-    flooder.merge_advertisements([LinkAdvertisement(2, 1, (2,))])
+    flooder.merge_advertisements([LinkAdvertisement(0, 1, (0,)), LinkAdvertisement(2, 1, (2,))])
     flooder.receive_advertisements(2, [LinkAdvertisement(2, 2, ())], 100.0)
     assert not flooder.take_batch(50.0)
     assert flooder.take_batch(50.0 + QUIET_TIME_S)
@@ -251,3 +251,12 @@ def test_a_batch_has_the_highest_priority_of_its_advertisements(order):
     entries = Generation(0, 2), LinkAdvertisement(2, 1, (2,)), LinkAdvertisement(0, 1, (0,))
     flooder.receive_advertisements(2, [entries[index] for index in order], 0.0)
     assert flooder.get_merge_deadline() == -math.inf
+
+
+def test_only_the_heal_of_the_last_down_link_is_merged_at_once():
+    flooder, _ = build_flooder(MESH, 1)
+    flooder.merge_advertisements([LinkAdvertisement(0, 1, (1,)), LinkAdvertisement(3, 1, (5,))])
+    flooder.receive_advertisements(0, [LinkAdvertisement(0, 2, ())], 100.0)
+    assert not flooder.take_batch(100.0)
+    flooder.receive_advertisements(0, [LinkAdvertisement(3, 2, ())], 100.0)
+    assert len(flooder.take_batch(100.0)) == 2

@@ -103,14 +103,16 @@ class _ReportedLinks:
 
     def __init__(self, topology: Topology) -> None:
         self._topology = topology
-        self._reports: dict[int, tuple[int, ...]] = {}  # by origin
+        self.reports: dict[int, tuple[int, ...]] = {}  # by origin, unless it is empty
         self._origins: dict[int, tuple[int, ...]] = {}  # by link
         self.union: frozenset[int] | None = None  # None after a change
 
     def set_report(self, origin: int, links: tuple[int, ...]) -> None:
-        if links == (previous := self._reports.get(origin, ())):
+        if links == (previous := self.reports.get(origin, ())):
             return
-        self._reports[origin], origins = links, self._origins
+        self.reports[origin], origins = links, self._origins
+        if not links:
+            del self.reports[origin]
         changed_links = set(links).symmetric_difference(previous)
         for link in select_own_links(self._topology, origin, changed_links):
             reporters = origins.get(link)
@@ -220,6 +222,10 @@ class LinkStateDatabase:
     def get_links_reported_down(self, ignored_origins: Collection[int]) -> frozenset[int]:
         """Return the links that a router other than ``ignored_origins`` advertises as down."""
         return self._down_links.get_union_without(frozenset(ignored_origins))
+
+    def list_reporting_origins(self) -> Collection[int]:
+        """Return the routers that advertise a link as down. The result follows each merge."""
+        return self._down_links.reports.keys()
 
     def get_frozen_shares(self, origin: int) -> FrozenShares:
         return self.frozen_shares.get(origin) or FrozenShares(origin)

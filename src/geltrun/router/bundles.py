@@ -21,17 +21,19 @@ def find_bundles(topology: Topology, router: int) -> dict[int, frozenset[int]]:
 
 def find_partial_failures(topology: Topology, down_links: Iterable[int]) -> set[int]:
     """Return the ``down_links`` whose bundle has other members, which their load can overload."""
-    if not (members := _find_shared_links(topology).intersection(down_links)):
-        return set()
-    bundles = topology.link_bundle.take(links := np.fromiter(members, np.intp, len(members)))
-    is_partial = np.bincount(bundles).take(bundles) < topology.bundle_link_count.take(bundles)
-    return set(links[is_partial].tolist())
+    members = _find_bundle_members(topology)
+    links = members.keys() & down_links
+    return {link for link in links if not links.issuperset(members[link])}
 
 
 @lru_cache(maxsize=4)
-def _find_shared_links(topology: Topology) -> frozenset[int]:
-    """Return the members of the bundles that have several."""
-    return frozenset(np.flatnonzero(topology.bundle_link_count[topology.link_bundle] > 1).tolist())
+def _find_bundle_members(topology: Topology) -> dict[int, list[int]]:
+    """Return the members of each link's bundle, if that has several."""
+    links = np.flatnonzero(topology.bundle_link_count[topology.link_bundle] > 1)
+    by_bundle: dict[int, list[int]] = {}
+    for link, bundle in zip(links.tolist(), topology.link_bundle[links].tolist(), strict=True):
+        by_bundle.setdefault(bundle, []).append(link)
+    return {link: members for members in by_bundle.values() for link in members}
 
 
 def find_unverified_links(

@@ -60,6 +60,7 @@ class Priority(IntEnum):
     LATENT = 1
     # No safety argument bounds its delay: a heal, an echo or a copy of grants. It has the long
     # repair delay, and is merged once no other has arrived for QUIET_TIME_S, up to MAX_DEFERRAL_S.
+    # The heal of the last down link does not wait.
     DEFERRED = 2
     NORMAL = 3  # it waits only during a storm
     FAILURE = 4  # likewise
@@ -78,15 +79,15 @@ class Backoff:
 
     def __init__(self, max_interval_s: float) -> None:
         self._max_interval_s = max_interval_s
-        self._interval_s = 0.0
+        self.interval_s = 0.0
         self.ready_at_s = -math.inf
 
     def limit_wait(self, now_s: float) -> None:
         """Bound the wait after a backward step of the clock."""
-        self.ready_at_s = min(self.ready_at_s, now_s + self._interval_s)
+        self.ready_at_s = min(self.ready_at_s, now_s + self.interval_s)
 
     def restart_wait(self, now_s: float) -> None:
-        self.ready_at_s = now_s + self._interval_s
+        self.ready_at_s = now_s + self.interval_s
 
     def is_ready(self, now_s: float) -> bool:
         self.limit_wait(now_s)
@@ -95,9 +96,9 @@ class Backoff:
     def record_event(self, now_s: float, factor: float = 1.0) -> None:
         max_interval_s = factor * self._max_interval_s
         if now_s >= self.ready_at_s + max_interval_s:
-            self._interval_s = math.ldexp(max_interval_s, -BACKOFF_DOUBLING_COUNT)
+            self.interval_s = math.ldexp(max_interval_s, -BACKOFF_DOUBLING_COUNT)
         else:
-            self._interval_s = min(2 * self._interval_s, max_interval_s)
+            self.interval_s = min(2 * self.interval_s, max_interval_s)
         self.restart_wait(now_s)
 
 
@@ -311,12 +312,11 @@ class Flooder:
         return receivers
 
     def _get_parent_deadline(self) -> float:
-        """Deferred advertisements come in long series, so they wait one more interval."""
+        """Deferred advertisements come in long series, so they wait twice as long."""
         if not self._parent_priority:
             return math.inf
-        is_deferred = self._parent_priority is Priority.DEFERRED
-        extra_s = self._get_factor() * MAX_SEND_INTERVAL_S if is_deferred else 0.0
-        return self._parent_backoff.ready_at_s + extra_s
+        backoff, is_deferred = self._parent_backoff, self._parent_priority is Priority.DEFERRED
+        return backoff.ready_at_s + backoff.interval_s * is_deferred
 
     def _schedule_own_links(self, advertisement: LinkAdvertisement, priority: Priority) -> None:
         topology, previous = self._database.topology, self._get_link_advertisement(self._router)
@@ -328,11 +328,19 @@ class Flooder:
 
     def _schedule_merge(self, priority: Priority, now_s: float) -> None:
         self._merge_priority = max(self._merge_priority, priority)
+        if self._merge_priority is Priority.DEFERRED and self._ends_all_failures():
+            self._merge_priority = Priority.NORMAL  # No further heal can follow.
         factor, is_latent = self._get_factor(), priority is Priority.LATENT
         delay_s = DEFERRED_REPAIR_DELAY_S if is_latent else MAX_DEFERRAL_S
         self._deferred_until_s = min(self._deferred_until_s, now_s + factor * delay_s)
         if not is_latent:
             self._quiet_at_s = now_s + factor * QUIET_TIME_S
+
+    def _ends_all_failures(self) -> bool:
+        """Return whether links are down, and all are up once the next batch is merged."""
+        origins = self._database.list_reporting_origins()
+        entries = map(self._get_link_advertisement, origins)
+        return bool(origins) and not any(entry.down_links for entry in entries)
 
     def _select_receivers(self, neighbours: Iterable[int]) -> list[int]:
         return [n for n in neighbours if self._has_backlog(n) and n not in self.unheard_neighbours]
@@ -389,9 +397,9 @@ class Flooder:
         """``priority`` is below ``NORMAL``, and ``entry`` reports no failure that matters."""
         origin, topology = entry.origin, self._database.topology
         is_reachable, previous = self._reaches(origin), self._get_link_advertisement(origin)
-        is_echo = entry.generation_ids != previous.generation_ids and not set(
-            entry.generation_ids
-        ).issubset(previous.generation_ids)
+        if priority is Priority.DEFERRED and self._has_echo and not is_reachable:
+            return priority
+        is_echo = not set(previous.generation_ids).issuperset(entry.generation_ids)
         is_awaited = is_echo and self._is_revoked(origin)  # by a heal, which keeps it unreachable
         if is_reachable and (
             is_awaited  # The heal may be beyond the tree.
@@ -456,17 +464,21 @@ class Flooder:
 def find_tree_neighbours(database: LinkStateDatabase, router: int) -> TreeNeighbours:
     """The tree has the shortest paths to the reachable router with the most bundles."""
     topology = database.topology
-    is_live = topology.find_connecting_arcs(database.link_state.down_links)
+    arcs = topology.find_connecting_arcs(database.link_state.down_links).nonzero()[0]
     bundle_count = np.bincount(topology.arc_tail, minlength=topology.router_count)
-    tail, head = (each[is_live].astype(np.intp) for each in (topology.arc_tail, topology.arc_head))
-    cost_ms = topology.arc_latency_ms[is_live] + HOP_COST_MS
+    tail, head = (e.take(arcs).astype(np.intp) for e in (topology.arc_tail, topology.arc_head))
+    cost_ms = topology.arc_latency_ms.take(arcs) + HOP_COST_MS
     distance_ms = np.full(topology.router_count, np.inf)  # to the root, by Bellman-Ford
     distance_ms[np.argmax(database.find_reachable_routers(router) * (bundle_count + 1))] = 0.0
-    while len(arcs := np.flatnonzero((path_ms := distance_ms[head] + cost_ms) < distance_ms[tail])):
-        np.minimum.at(distance_ms, tail[arcs], path_ms[arcs])
-    is_shortest = (path_ms == distance_ms[tail]) & np.isfinite(path_ms)
+    is_closer = distance_ms == 0.0  # than in the previous round
+    while len(arcs := is_closer.take(head).nonzero()[0]):
+        previous_ms, path_ms = distance_ms.copy(), distance_ms.take(head.take(arcs))
+        np.minimum.at(distance_ms, tail.take(arcs), path_ms + cost_ms.take(arcs))
+        is_closer = distance_ms < previous_ms
+    path_ms = distance_ms.take(head) + cost_ms
+    arcs = ((path_ms == distance_ms.take(tail)) & np.isfinite(path_ms)).nonzero()[0]
     parent = np.full(topology.router_count, -1)
-    np.maximum.at(parent, tail[is_shortest], head[is_shortest])
+    np.maximum.at(parent, tail.take(arcs), head.take(arcs))
     children = frozenset(np.flatnonzero(parent == router).tolist())
     return TreeNeighbours(int(parent[router]) if parent[router] >= 0 else None, children)
 
