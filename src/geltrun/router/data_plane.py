@@ -70,6 +70,11 @@ class DataPlane(Driver):
             failed_links = find_partial_failures(state.config.network.topology, state.down_links)
             self.expedite_repair(failed_links - down_links, now_s)
 
+    def repeat_state(self, now_s: float) -> None:
+        """Call ``set_policies`` at a poll, so that a subclass can follow the clock by it."""
+        if self.__state:
+            self.set_state(self.__state, now_s)
+
     def set_config(self, config: RouterConfig, now_s: float) -> None:
         self.config = config
 

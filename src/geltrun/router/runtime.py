@@ -357,6 +357,8 @@ class RouterRuntime:
                 poll_at_s = now_s + min(self._poll_neighbours(now_s), probe_delay_s)
             deadline_s = self._timer.deadline_s
             if self._is_idle(now_s):
+                if isinstance(self._driver, DataPlane):
+                    self._driver.repeat_state(now_s)
                 now_s = node_clock.read_time()
             else:
                 now_s, deadline_s = await self._run_due_work(), self._get_next_deadline()
