@@ -163,3 +163,9 @@ At e9775738, which has other changes too, among them more frequent reports of st
 These are single runs, and the heal came 1.5 s later in the second: just after the cycle's start, not just before it. That alone may explain part of the lower p99.
 The controllers' logs do show that no slice changed its leader twice, in the three that had two leaders. The restored routings were still complete only 5 to 7 s after the heal in those slices, against 1.4 s in one with a single leader.
 That wait, in which the winner must fence the other side, is the next thing to shorten. In the heal's cycle the routers' counters show 92.5% of the offered traffic and the replay 94.7%; we did not trace the difference.
+
+## The question for a short drill
+
+With a core per router the routers use 6% of it, and a region's return still takes 40 s. The earlier runs kept no times of the stages, so the causes are guesses from the code.
+Which wait or computation is on the critical path of the outage, the return, the partition and the heal? One machine has no round trips and saturates at this size, and fewer routers have fast solves.
+So `prepare --short` has only those four events, in six cycles, on the same number of machines. `instrumentation/` records when each core's state changes. The commands are rehearsed on the demo first.

@@ -17,6 +17,8 @@ CUT_LINK_COUNT = 30
 POWER_LOSS_FRACTION = 0.01
 REBOOT_BATCH_COUNT, REBOOT_BATCH_FRACTION = 3, 0.005
 OUTAGE_REGION, PARTITIONED_REGION = 0, 2
+# The short drill has the shifted traffic throughout, and only the regions' faults, but earlier.
+SHORT_CYCLE_COUNT, SHORT_ADVANCE_S = 6, 4 * CYCLE_S
 FALLBACK_SLICE, CONTROLLERS_PER_SLICE = 1, 2
 
 
@@ -86,14 +88,24 @@ def list_steps(topology: Topology, seed: int) -> list[Step]:
     ]
 
 
-def build_scenario(scenario: Scenario, network: Network, steps: list[Step]) -> Scenario:
-    """Shorten the rows, and move traffic to every fourth slice from ``SHIFT_ROW`` on."""
+def select_short_steps(steps: list[Step]) -> list[Step]:
+    return [
+        replace(step, start_s=step.start_s - SHORT_ADVANCE_S, end_s=step.end_s - SHORT_ADVANCE_S)
+        for step in steps
+        if step.name in ("region outage", "partition")
+    ]
+
+
+def build_scenario(
+    scenario: Scenario, network: Network, steps: list[Step], shift_row: int
+) -> Scenario:
+    """Shorten the rows, and move traffic to every fourth slice from ``shift_row`` on."""
     traffic, topology = scenario.traffic, scenario.topology
     source_slice = np.empty(topology.site_count, int)
     source_slice[topology.router_site] = network.router_slice
     factor = np.where(source_slice[traffic.source] % 4 == 0, 1.6, 0.8)
     rate_gbps = traffic.rate_gbps.copy()
-    rate_gbps[SHIFT_ROW:] *= factor / np.average(factor, weights=rate_gbps[0])
+    rate_gbps[shift_row:] *= factor / np.average(factor, weights=rate_gbps[0])
     return replace(
         scenario,
         traffic=replace(traffic, rate_gbps=rate_gbps, interval_s=CYCLE_S / ROWS_PER_CYCLE),

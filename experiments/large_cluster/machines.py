@@ -16,7 +16,12 @@ from urllib.request import urlopen
 import numpy as np
 import psutil
 
-from experiments.large_cluster.drill import CONTROLLERS_PER_SLICE, REGION_COUNT, assign_regions
+from experiments.large_cluster.drill import (
+    CONTROLLERS_PER_SLICE,
+    REGION_COUNT,
+    Step,
+    assign_regions,
+)
 from geltrun.model.deployment import Network
 from geltrun.model.node import Role
 from geltrun.node.inventory import list_nodes
@@ -26,11 +31,14 @@ DOWNLOAD_THREAD_COUNT, DOWNLOAD_TIMEOUT_S = 32, 60
 USAGE_DIRECTORY_NAME = "usage"
 
 
-def write_inventory(network: Network, hosts_path: Path, data_root: str, path: Path) -> None:
+def write_inventory(
+    network: Network, steps: list[Step], hosts_path: Path, data_root: str, path: Path
+) -> None:
     """``hosts_path`` has rows of ``host,region,role``. Hosts of a region and role take turns.
 
     A leader is in the region with most of its routers, and its standby in the next one.
     Replayers stand for the users, so their hosts have no region and take no fault.
+    Hosts of the role ``single-router`` get the routers of the step "power loss".
     """
     hosts = defaultdict(list)
     with hosts_path.open() as file:
@@ -39,14 +47,17 @@ def write_inventory(network: Network, hosts_path: Path, data_root: str, path: Pa
     turns = {key: itertools.cycle(names) for key, names in hosts.items()}
     ports = defaultdict(lambda: itertools.count(FIRST_PORT))
     router_region, rows = assign_regions(network.topology), []
+    single_routers = {each for step in steps if step.name == "power loss" for each in step.targets}
     for node in list_nodes(network, controllers_per_slice=CONTROLLERS_PER_SLICE):
-        region = ""
+        role, region = node.role.value, ""
         if node.role is Role.ROUTER:
             region = router_region[node.index]
+            if node.index in single_routers and ("single-router", str(region)) in turns:
+                role = "single-router"
         elif node.role is Role.CONTROLLER:
             counts = np.bincount(router_region[network.router_slice == node.index])
             region = (counts.argmax() + node.instance) % REGION_COUNT
-        host = next(turns[node.role.value, str(region)])
+        host = next(turns[role, str(region)])
         rows.append([node, host, next(ports[host]), f"{data_root}/{node}"])
     with path.open("w", newline="") as file:
         csv.writer(file).writerows([["node", "host", "port", "data_directory"], *rows])
