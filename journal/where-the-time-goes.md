@@ -114,3 +114,7 @@ The ranges overlap, but the stop took 7 to 11% more CPU time in each pair. On `f
 
 With the faulty callers on `backbone`, the other slices carried at least 99.98% in all three runs. In the run of 3680ae05, 9 links of the hub went down for a moment during the flood of idle connections.
 Two runs of the later source had no such failure. The cause was not traced, so it stays a known issue.
+
+## The question during the work on speed
+
+Which part is the largest after each group of changes, and does the return still collapse? `fleet` needs 32 cores that run nothing else, which the development machine did not have. So one other machine repeated the method above.
