@@ -179,6 +179,7 @@ class SliceClaims(Message, frozen=True):
     bid_root: FloatArray
     requested_at_s: float  # it changes with each bid that needs new bids of the other slices
     held_fraction: float = 1.0  # of its shares at its freeze, that a frozen slice still needs
+    links_digest: int = 0  # of the links for which it has published the bid; 0 if it is interim
 
 
 class RelayUpdate(Message, frozen=True):

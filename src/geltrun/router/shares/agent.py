@@ -47,8 +47,6 @@ from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import ShareConfig, build_view, sort_relay_candidates
 from geltrun.te.shares.jobs import BidJob, BidResult
 
-_FLOODED_INPUTS = "link_state", "revocations", "resets", "share_records", "own_down_links"
-
 logger = logging.getLogger(__name__)
 
 
@@ -80,13 +78,15 @@ class ShareAgent:
         self._cuts = CutHistory(config.router, self._flooded, timing.clock_margin_s)
         self._fallback = FloorFallback(config.router, self._flooded)
         self._membership = Membership(config.router, self._held, self._cuts)
-        self._view = build_view(config, inputs.link_state)
+        self._update_new_routers(now_s)
+        self._view_key = config, inputs.link_state, self._new_routers
+        self._view = build_view(*self._view_key)
         self._request: GrantRequest | None = None  # since the floor's last start
         self._floor_at_s = now_s  # the time of that start
         self._probe: GrantRequest | None = None  # since a failure that no share message follows
         self._probed_links: frozenset[int] = frozenset()  # those that were down before it
         self._confirmed_cut_id = 0  # by this router
-        self._resume_loans_at_s = self._rank_at_s = math.inf
+        self._resume_loans_at_s = math.inf
         self._copy_at_s = math.inf  # from then on, its copies tell when the leases end
         self.is_overloaded = False  # set by the caller
         self.advertisements: list[Advertisement] = []  # its own that the database lacks
@@ -121,7 +121,8 @@ class ShareAgent:
         if isinstance(message, MemberReport) and message.copy:
             self._merge_copy(message.copy, now_s)
         if not self._relay:  # The sender can hear before this router that it is the relay.
-            self._relay = Relay(self._config, self._view, self._timing, self._membership, now_s)
+            parts = self._timing, self._membership, self._inputs.link_reports
+            self._relay = Relay(self._config, self._view, *parts, now_s)
             self._relay.record_resets(self._inputs.resets)
         self._relay.receive_message(message, now_s)
         if cut_id := self._membership.find_confirmed_cut(self._config.network, self._view, now_s):
@@ -130,6 +131,7 @@ class ShareAgent:
     def run_protocol(self, now_s: float) -> list[Envelope]:
         """Return the messages for other routers. Those between its own roles take no time."""
         remote: list[Envelope] = []
+        self._cuts.set_overloaded(self.is_overloaded)
         while now_s >= self.get_protocol_deadline():
             for receiver, message in self._run_protocol(now_s):
                 if receiver == self._config.router:
@@ -206,42 +208,46 @@ class ShareAgent:
     def _confirm_cut(self, cut_id: int, now_s: float) -> None:
         self._cuts.confirmed_id = cut_id
         self._view = replace(self._view, is_isolated=self._cuts.find_isolated_routers())
-        self._publish_view(now_s)
+        self._publish_view(True, now_s)
 
-    def _publish_view(self, now_s: float) -> None:
-        self._owner.accept_acknowledgments(self._view)
-        self._owner.request_division(now_s)
+    def _publish_view(self, concerns_owner: bool, now_s: float) -> None:
+        if concerns_owner:
+            self._owner.accept_acknowledgments(self._view)
+            self._owner.request_division(now_s)
         if self._relay:
             self._relay.set_view(self._config, self._view, now_s)
             self._relay.record_resets(self._inputs.resets)
 
     def _apply_inputs(self, inputs: ShareInputs, now_s: float) -> None:
+        """Most of what other routers flood changes no share, and needs no report."""
         previous, previous_relay, self._inputs = self._inputs, self._relay_router, inputs
-        previous_view, self._shares_change_at_s = self._view, now_s
+        previous_view, previous_requests = self._view, (self._request, self._probe)
+        is_due = now_s >= self._get_advertisement_deadline()
+        is_changed = not inputs.has_same_settings(previous)
         if inputs.config != previous.config or inputs.selections != previous.selections:
             self._config = ShareConfig.from_config(inputs.config, inputs.selections)
             if self._held.set_config(self._config):
                 self._resets.accepted_digests.clear()
             self._owner.set_config(self._config)
         self._flooded.set_records(inputs.share_records)
+        if (has_resets := inputs.resets is not previous.resets) or is_due:
+            self._update_new_routers(now_s)
         self._update_view(now_s)
-        if inputs.resets is not previous.resets:
+        if has_resets:
             self._apply_resets(previous.resets, now_s)
-        # What other routers flood needs a report only if it changes a grant.
-        flooded = {name: getattr(inputs, name) for name in _FLOODED_INPUTS}
-        if is_changed := inputs != previous._replace(**flooded):
+        if is_changed:
             self._reports.is_urgent = True
             self._resets.set_intent(inputs.intent_records)
             if self._relay and inputs.is_frozen != previous.is_frozen:
                 self._relay.lending.set_frozen(inputs.is_frozen)
-        is_changed |= inputs.link_state != previous.link_state
-        if is_changed or (self._view.cut, self._view.relays) != (
-            previous_view.cut,
-            previous_view.relays,
-        ):
-            self._publish_view(now_s)
-        elif inputs.revocations is not previous.revocations:
+        view, has_links = self._view, inputs.link_state is not previous.link_state
+        is_changed |= (view.cut, view.relays) != (previous_view.cut, previous_view.relays)
+        if is_changed or has_links:
+            is_changed = is_changed or self._owner.has_other_drains(view, previous_view)
+            self._publish_view(is_changed, now_s)
+        if inputs.revocations is not previous.revocations:
             self._owner.request_division(now_s)
+            is_changed = True
         if previous_relay == self._config.router != self._relay_router:
             self._relay = None
         self._reports.is_urgent |= previous_relay != self._relay_router
@@ -249,14 +255,20 @@ class ShareAgent:
             self._apply_mode_record(previous, now_s)
         for copy in self._fallback.take_copies(now_s):
             self._merge_copy(copy, now_s)
-        self._update_advertisements(now_s)
+        is_changed |= is_due or has_resets or not view.has_same_routers(previous_view)
+        if is_changed or self.advertisements or self._flooded.unflooded:
+            self._update_advertisements(now_s)
+        is_changed |= (self._request, self._probe) != previous_requests
+        if is_changed or (has_links and (self._probe or self.shares.ungranted_arc_count)):
+            self._shares_change_at_s = now_s
 
     def _apply_resets(self, previous: Mapping[int, GrantReset], now_s: float) -> None:
         """A restarted owner polices at the provisioned shares, and awaits acknowledgments."""
         resets = self._inputs.resets
-        times_s = {router: reset.time_s for router, reset in previous.items()}
         origins = [
-            router for router, e in resets.items() if e.time_s > times_s.get(router, -math.inf)
+            router
+            for router, reset in resets.items()
+            if reset.time_s > (previous[router].time_s if router in previous else -math.inf)
         ]
         for origin in origins:
             self._held.void_loans(origin, resets[origin].time_s)
@@ -309,27 +321,35 @@ class ShareAgent:
     def _get_advertisement_deadline(self) -> float:
         return min(self._revocation.next_deadline_s, self._resume_loans_at_s, self._rank_at_s)
 
+    def _update_new_routers(self, now_s: float) -> None:
+        resets, period_s = self._inputs.resets, self._timing.lease_s
+        self._new_routers, self._rank_at_s = find_new_routers(resets, period_s, now_s)
+
     def _update_view(self, now_s: float) -> None:
-        network, cuts, previous = self._config.network, self._cuts, self._view
-        new_routers, self._rank_at_s = find_new_routers(
-            self._inputs.resets, self._timing.lease_s, now_s
-        )
-        view = build_view(self._config, self._inputs.link_state, new_routers)
-        if view.link_state != previous.link_state:
+        config, cuts, previous = self._config, self._cuts, self._view
+        link_state, topology = self._inputs.link_state, config.network.topology
+        view = previous
+        if (key := (config, link_state, self._new_routers)) != self._view_key:
+            self._view_key, view = key, build_view(*key)
+        if link_state is not previous.link_state and link_state != previous.link_state:
             self._fallback.link_state_at_s = self._fallback.changed_at_s = now_s
-            if not self._probe and view.link_state.down_links - previous.link_state.down_links:
-                self._probe = GrantRequest(self._config.router, -math.inf, now_s, ())
-                self._probed_links = previous.link_state.down_links
-            elif view.link_state.down_links <= self._probed_links:
+            if self._probe and link_state.down_links <= self._probed_links:
                 self._probe = None
-        is_excluding = cuts.update_cuts(network.topology, view, self._inputs.resets, now_s)
-        self._view = replace(view, is_isolated=cuts.find_isolated_routers(), cut=cuts.cut)
-        # A relay may still have acknowledged for this router while an owner was unreachable.
-        was_reachable = resize_with_zeros(previous.is_reachable, len(view.is_reachable))
-        is_started = is_excluding | (self._held.is_on_floor & (view.is_reachable > was_reachable))
+            elif not self._probe and view.relays[config.slice_index] == config.router:
+                self._probed_links = previous.link_state.down_links
+                if link_state.down_links - self._probed_links:
+                    self._probe = GrantRequest(config.router, -math.inf, now_s, ())
+        is_started = cuts.update_cuts(topology, view, self._inputs.resets, now_s)
+        if cuts.cut or view.cut:
+            view = replace(view, is_isolated=cuts.find_isolated_routers(), cut=cuts.cut)
+        self._view = view
+        if not view.has_same_routers(previous):
+            # A relay may still have acknowledged for this router while an owner was unreachable.
+            was_reachable = resize_with_zeros(previous.is_reachable, len(view.is_reachable))
+            is_started |= self._held.is_on_floor & (view.is_reachable > was_reachable)
         if is_started.any():
             self._start_floor(is_started, now_s)
-        cut_id = cuts.get_confirmed_id(network.topology, self._inputs.own_down_links)
+        cut_id = cuts.get_confirmed_id(topology, self._inputs.own_down_links)
         self._reports.is_urgent |= cut_id not in (0, self._confirmed_cut_id)
         self._confirmed_cut_id = cut_id
 
@@ -389,7 +409,9 @@ class ShareAgent:
         if is_stalled and np.count_nonzero(view.is_reachable) > 1:
             # Restarted owners await the unreachable routers.
             if is_on_floor and self._relay_router == router and self._cuts.write_at_s < math.inf:
-                self._cuts.write_cut(self._config.network.topology, now_s)
+                # The cut of a minority puts all other routers on the floor of its arcs.
+                if self._cuts.has_majority() or not self.is_overloaded:
+                    self._cuts.write_cut(self._config.network.topology, now_s)
             elif fallback.is_revocation_due(*arguments):
                 logger.warning("the slice gets no grants; revoking all loans")
                 self._probe, self._shares_change_at_s = None, now_s

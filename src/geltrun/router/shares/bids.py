@@ -34,7 +34,7 @@ class BidHistory:
         self._capacity_gbps = self._job_gbps = self._step_gbps = capacity_gbps
         self._solved = self._earlier = _Bid(NO_BID, 0 * capacity_gbps)
         self._onset = OutageOnset()
-        self._solve_s = 0.0  # of the last job that had a new bid
+        self.solve_s = 0.0  # of the last job that had a new bid
 
     @property
     def is_outdated(self) -> bool:
@@ -48,7 +48,7 @@ class BidHistory:
             self._step_gbps = self._solved.capacity_gbps
         elif _measure_growth(capacity_gbps, self._step_gbps) > MIN_STEP_FRACTION:
             self._step_gbps = np.maximum(self._step_gbps, capacity_gbps)
-            self.job_at_s = now_s + min(self._solve_s, MAX_QUIET_TIME_S)
+            self.job_at_s = now_s + min(self.solve_s, MAX_QUIET_TIME_S)
         return has_changed
 
     def record_job(self) -> None:
@@ -56,7 +56,7 @@ class BidHistory:
 
     def record_result(self, root: FloatArray | None, duration_s: float, now_s: float) -> bool:
         """``root`` is None if the bid is the same. Return whether ``self.root`` has changed."""
-        self._solve_s = self._solve_s if root is None else duration_s
+        self.solve_s = self.solve_s if root is None else duration_s
         self._solved = _Bid(self._solved.root if root is None else root, self._job_gbps)
         lost_fraction = _measure_growth(self._earlier.capacity_gbps, self._job_gbps)
         if self._onset.record_solution(lost_fraction, now_s) or not self._earlier.root.size:
@@ -66,7 +66,7 @@ class BidHistory:
     def _select_bid(self, capacity_gbps: FloatArray) -> bool:
         previous, self.root = self.root, self._solved.root
         growth = _measure_growth(capacity_gbps, self._solved.capacity_gbps)
-        if is_outage(growth) and growth * self._solve_s > MIN_WAIT_LOSS_S:
+        if is_outage(growth) and growth * self.solve_s > MIN_WAIT_LOSS_S:
             self.root = self._earlier.root.copy()
             if self._earlier is self._solved:
                 self.root[-1] = 1.0

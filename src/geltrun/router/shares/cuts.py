@@ -25,13 +25,14 @@ from functools import lru_cache
 import numpy as np
 from msgspec.structs import replace
 
-from geltrun.model.arrays import BoolArray, IntArray, resize_with_zeros
+from geltrun.model.arrays import BoolArray, resize_with_zeros
 from geltrun.model.limits import MAX_SITE_COUNT
 from geltrun.model.link_state import MAX_CUT_COUNT
 from geltrun.model.messages import GrantReset
 from geltrun.model.shares import Cut
 from geltrun.model.topology import Topology
 from geltrun.router.shares.flooded import FloodedValues, RecordKind
+from geltrun.router.shares.floor import OVERLOAD_FACTOR
 from geltrun.router.shares.timing import DETECTION_BOUND_S
 from geltrun.router.shares.view import NetworkView
 
@@ -40,7 +41,8 @@ WRITE_DELAY_S = 0.25
 # A return breaks the cut. The next one waits this long for further returns, which it would exclude.
 RETURN_DELAY_S = 1.0
 MAX_RETURN_DELAY_S = 5.0
-# The first of the reachable routers writes the cut. The n-th waits this times log2(n) longer.
+# The first of the reachable routers writes the cut. The n-th waits this times log2(n) longer, from
+# the last change of those routers. Otherwise a long event would make all of them due together.
 RANK_DELAY_S = 2.0
 
 logger = logging.getLogger(__name__)
@@ -60,6 +62,9 @@ class CutHistory:
         self._failed_at_s = self._returned_at_s = -math.inf  # when it last lost or gained a router
         self._needed_at_s = self.write_at_s = math.inf
         self._resets: Mapping[int, GrantReset] = {}
+        self._inputs: object = None  # of the last ``update_cuts``
+        self._rank = 0  # among the reachable routers
+        self._timeout_factor = 1
 
     def update_cuts(
         self, topology: Topology, view: NetworkView, resets: Mapping[int, GrantReset], now_s: float
@@ -67,6 +72,9 @@ class CutHistory:
         """Return the owners on whose arcs new cuts start the floor. Arrays are by router."""
         is_reachable, was_reachable = view.is_reachable, self._is_reachable
         router_count = len(is_reachable)
+        previous, self._inputs = self._inputs, (topology, view.ranking.tobytes(), resets)
+        if previous == self._inputs and not self._flooded.has_values(RecordKind.CUTS):
+            return np.zeros(router_count, bool)
         if len(was_reachable) != router_count or (was_reachable > is_reachable).any():
             self._failed_at_s = now_s
         elif (was_reachable < is_reachable).any():
@@ -81,9 +89,22 @@ class CutHistory:
             self._intact.remove(newest)
         if newest != self.cut:
             self.cut, self.cut_at_s = newest, now_s
-        self.is_boundary = _find_boundary(topology, self.cut, ())
-        self._schedule_write(view.ranking, now_s)
+        self.is_boundary = _find_boundary(topology, self.cut, frozenset())
+        is_awaited = self.cut.find_inside(router_count) if self.cut else True
+        is_needed = len(view.ranking) > 1 and (is_awaited > is_reachable).any()
+        self._needed_at_s = min(self._needed_at_s, now_s) if is_needed else math.inf
+        self._rank = int(np.argmax(view.ranking == self._router))
+        self._schedule_write()
         return is_excluding
+
+    def set_overloaded(self, is_overloaded: bool) -> None:
+        """Link state is then late, so a missing cut or a minority is likely to be transient."""
+        if (factor := OVERLOAD_FACTOR if is_overloaded else 1) != self._timeout_factor:
+            self._timeout_factor = factor
+            self._schedule_write()
+
+    def has_majority(self) -> bool:
+        return bool(2 * np.count_nonzero(self._is_reachable) > len(self._is_reachable))
 
     def write_cut(self, topology: Topology, now_s: float) -> None:
         """The time in its ID orders it after the cuts that a restart has made it forget."""
@@ -118,14 +139,14 @@ class CutHistory:
         """Return the ID of the cut that this router confirms, or 0."""
         if self.cut and self.is_boundary[self._router]:
             link_count = topology.link_count
-            links = tuple(link for link in own_down_links if link < link_count)
+            links = frozenset(link for link in own_down_links if link < link_count)
             if not _find_boundary(topology, self.cut, links)[self._router]:
                 return self.cut.cut_id
         return 0
 
     def _sum_reset_times(self, topology: Topology, cut: Cut) -> float:
         """Each restart of a router at the boundary of ``cut`` raises the result."""
-        routers = np.flatnonzero(_find_boundary(topology, cut, ())).tolist()
+        routers = np.flatnonzero(_find_boundary(topology, cut, frozenset())).tolist()
         return math.fsum(max(self._resets[e].time_s, 0.0) for e in routers if e in self._resets)
 
     def _merge_cuts(self, was_reachable: BoolArray, now_s: float) -> BoolArray:
@@ -157,25 +178,23 @@ class CutHistory:
         self._needed_at_s = math.inf
         return is_excluding
 
-    def _schedule_write(self, ranking: IntArray, now_s: float) -> None:
-        is_reachable, router_count = self._is_reachable, len(self._is_reachable)
-        is_awaited = self.cut.find_inside(router_count) if self.cut else np.ones(router_count, bool)
-        is_needed = is_reachable.sum() > 1 and (is_awaited > is_reachable).any()
-        self._needed_at_s = needed_at_s = min(self._needed_at_s, now_s) if is_needed else math.inf
+    def _schedule_write(self) -> None:
+        needed_at_s, factor = self._needed_at_s, self._timeout_factor
         settled_at_s = min(self._returned_at_s + RETURN_DELAY_S, needed_at_s + MAX_RETURN_DELAY_S)
         write_at_s = max(needed_at_s + WRITE_DELAY_S, settled_at_s)
-        if is_reachable.mean() <= 0.5:
-            write_at_s = max(write_at_s, self._failed_at_s + DETECTION_BOUND_S)
-        rank = int(np.argmax(ranking == self._router))
-        self.write_at_s = write_at_s + RANK_DELAY_S * math.log2(1 + rank)
+        if not self.has_majority():
+            write_at_s = max(write_at_s, self._failed_at_s + factor * DETECTION_BOUND_S)
+        if self._rank:
+            write_at_s = max(write_at_s, self._failed_at_s, self._returned_at_s)
+        self.write_at_s = write_at_s + factor * RANK_DELAY_S * math.log2(1 + self._rank)
 
 
 @lru_cache(maxsize=4)
-def _find_boundary(topology: Topology, cut: Cut | None, down_links: tuple[int, ...]) -> BoolArray:
+def _find_boundary(topology: Topology, cut: Cut | None, down_links: frozenset[int]) -> BoolArray:
     """Return for each router whether it is inside ``cut``, with a link across it that is up."""
     if cut is None:
         return np.zeros(topology.router_count, bool)
     is_inside = cut.find_inside(topology.router_count)
     is_live = topology.find_connecting_arcs(down_links)
-    is_crossing = is_live & is_inside[topology.arc_tail] & ~is_inside[topology.arc_head]
+    is_crossing = is_live & (is_inside.take(topology.arc_tail) > is_inside.take(topology.arc_head))
     return np.bincount(topology.arc_tail[is_crossing], minlength=len(is_inside)) > 0

@@ -35,6 +35,8 @@ class FloodedValues:
         self.unflooded: dict[int, ShareRecord] = {}  # this router's own, by kind
 
     def set_records(self, records: ShareRecords) -> None:
+        if records is self._records and not self.unflooded:
+            return
         for key, record in records.items() if records is not self._records else ():
             if record is not self._records.get(key) and record.kind in self._untaken:
                 self._untaken[record.kind][key] = record
@@ -48,6 +50,9 @@ class FloodedValues:
             for kind, record in self.unflooded.items()
             if record.key not in records or records[record.key].sequence < record.sequence
         }
+
+    def has_values(self, kind: RecordKind) -> bool:
+        return bool(self._untaken[kind])
 
     def take_values(self, kind: RecordKind, value_type: type[Value]) -> Iterator[tuple[int, Value]]:
         """Yield the new values with their origins. A malformed one is ignored."""

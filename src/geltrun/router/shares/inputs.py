@@ -1,6 +1,7 @@
 """What the share protocol reads from a router's deployments and link-state database."""
 
 from collections.abc import Mapping
+from operator import attrgetter
 from typing import NamedTuple, cast
 
 from geltrun.model.deployment import RouterConfig
@@ -18,6 +19,17 @@ from geltrun.model.shares import (
     ShareMode,
 )
 from geltrun.router.shares.flooded import ShareRecords
+from geltrun.router.shares.link_reports import LinkReports
+
+_get_settings = attrgetter(
+    "config",
+    "selections",
+    "mode",
+    "mode_record",
+    "frozen_shares",
+    "intent_records",
+    "is_synchronized",
+)
 
 
 class ShareInputs(NamedTuple):
@@ -33,6 +45,7 @@ class ShareInputs(NamedTuple):
     own_down_links: tuple[int, ...]  # as this router advertises them
     intent_records: tuple[IntentRecord, ...]
     is_synchronized: bool  # whether the router relies on its link state; else it sends nothing
+    link_reports: LinkReports
 
     @classmethod
     def from_database(
@@ -55,7 +68,12 @@ class ShareInputs(NamedTuple):
             database.get_link_advertisement(config.router).down_links,
             database.command_records,
             is_synchronized,
+            LinkReports(database, config.router),
         )
+
+    def has_same_settings(self, other: "ShareInputs") -> bool:
+        """Return whether both differ only in link state, revocations, resets and share records."""
+        return bool(_get_settings(self) == _get_settings(other))
 
     @property
     def is_frozen(self) -> bool:

@@ -5,14 +5,19 @@ unknown, or which does not lend, counts as using its provisioned shares, which a
 """
 
 import math
+import zlib
 from collections.abc import Collection
+from itertools import compress
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.classes import CLASS_COUNT
+from geltrun.model.link_state import LinkState
 from geltrun.model.shares import SliceClaims
-from geltrun.router.shares.bids import BidHistory
+from geltrun.router.shares.bids import MAX_QUIET_TIME_S, BidHistory
+from geltrun.router.shares.link_reports import LinkReports
+from geltrun.router.shares.rounds import LATE_REPLY_FACTOR, MAX_REPLY_TIMEOUT_S
 from geltrun.router.shares.timing import MIN_BATCH_DELAY_S, ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig
 from geltrun.te.latency import compute_sample_latency
@@ -34,9 +39,18 @@ MAX_ROOT = 6e4  # the largest float16
 
 class SliceLending:
     def __init__(
-        self, config: ShareConfig, view: NetworkView, timing: ShareTiming, now_s: float
+        self,
+        config: ShareConfig,
+        view: NetworkView,
+        timing: ShareTiming,
+        link_reports: LinkReports,
+        now_s: float,
     ) -> None:
-        self._timing, self._view = timing, view
+        self._timing, self._view, self._link_reports = timing, view, link_reports
+        self._disputed_links: frozenset[int] = frozenset()  # at the start of the last job
+        self._job_relays = view.relays  # likewise
+        self._unsolved_since_s = math.inf  # of the first change of links since then
+        self._job_digest, self._is_job_requested = 0, False
         self._member_rates: dict[int, FloatArray] = {}  # kept for a member that returns
         self._job: BidJob | None = None  # not yet taken
         self._running_since_s: float | None = None
@@ -59,12 +73,14 @@ class SliceLending:
         self._claims: dict[int, SliceClaims] = {}  # the last of each other slice
         self._heard_at_s = np.full(network.slice_count, -math.inf)
         self._participants = np.zeros((2, network.slice_count), bool)  # pooled; with rates
+        self.links_digests = [0] * network.slice_count  # as in each slice's ``SliceClaims``
+        self._published_digest = 0  # of the links of the solver's last published bid
         self._rate_root: FloatArray | None = None
         self._bids = BidHistory(self._compute_reachable_capacity())
         self._requested_at_s = 0.0
         self._frozen_root: FloatArray | None = None  # the rates at a freeze that this relay saw
         self._held_fraction = np.ones(network.slice_count)
-        self._is_requested = self._is_send_due = False
+        self._is_requested = self._needs_present_rates = self._is_send_due = False
         self._rates_at_s = now_s
         self._claim = np.zeros((self._class_count, *config.min_share.shape), np.float32)
 
@@ -76,6 +92,7 @@ class SliceLending:
             self._load_config(config, now_s)
         elif not view.has_same_links(previous):
             self._links_changed_at_s = now_s
+            self._unsolved_since_s = min(self._unsolved_since_s, now_s)
             self._schedule_job(now_s + self._peer_delay_s)
             if has_new_bid := self._bids.set_capacity(self._compute_reachable_capacity(), now_s):
                 self._apply_bid()
@@ -112,14 +129,21 @@ class SliceLending:
         self._claims[slice_index], self._heard_at_s[slice_index] = claims, now_s
         self._held_fraction[slice_index] = claims.held_fraction
         is_request = bool(previous and claims.requested_at_s != previous.requested_at_s)
+        if previous and claims.links_digest not in (0, self.links_digests[slice_index]):
+            is_request &= claims.links_digest != self.links_digests[config.slice_index]
+        else:
+            self._needs_present_rates |= is_request
         self._is_requested |= is_request
         if is_request or not previous or not np.array_equal(previous.rate_root, claims.rate_root):
             self._schedule_job(now_s + self._peer_delay_s)
         # A relay that has just started lacks this slice's rates.
         has_started = not previous or claims.bid_root.size < previous.bid_root.size
         self._is_send_due |= has_started
+        self.links_digests[slice_index] = claims.links_digest
         if not claims.bid_root.size or (
-            previous and np.array_equal(previous.bid_root, claims.bid_root)
+            previous
+            and previous.links_digest == claims.links_digest
+            and np.array_equal(previous.bid_root, claims.bid_root)
         ):
             return False
         self._claim[:, slice_index] = _square(claims.bid_root[:-1])
@@ -144,7 +168,11 @@ class SliceLending:
         if result.bidder_id != self._bidder_id:
             return False
         root = None if result.bid is None else _take_root(result.bid)
-        if not self._bids.record_result(root, now_s - start_s, now_s) and root is None:
+        has_changed = self._bids.record_result(root, now_s - start_s, now_s) or root is not None
+        if result.is_request or self._is_job_requested:
+            has_changed |= self._published_digest != self._job_digest
+            self._published_digest = self._job_digest
+        if not has_changed:
             return False
         self._requested_at_s = now_s if result.is_request else self._requested_at_s
         self._apply_bid()
@@ -165,10 +193,10 @@ class SliceLending:
             self._participants = np.array([is_pooled, has_rates])
             self._schedule_job(now_s + self._peer_delay_s)
         if self._rate_root is None:
-            self._job_at_s, self._is_send_due = math.inf, False
+            self._job_at_s, self._unsolved_since_s, self._is_send_due = math.inf, math.inf, False
             return None
         if now_s >= self._get_job_time():
-            self._job_at_s = math.inf
+            self._job_at_s = self._unsolved_since_s = math.inf
             if (is_lender > has_rates).any() and now_s < self._started_at_s + 2 * START_TIMEOUT_S:
                 self._job_at_s = now_s + self._peer_delay_s
             elif is_pooled.sum() > 1 or self._bids.root.size:
@@ -183,7 +211,22 @@ class SliceLending:
             self._bids.root,
             self._requested_at_s,
             float(self._held_fraction[config.slice_index]),
+            self.links_digests[config.slice_index],
         )
+
+    def awaits_bids(self) -> bool:
+        """Return whether the bids are for different links, or a job for later ones is to come."""
+        digests = set(compress(self.links_digests, self._participants[1])) - {0}
+        is_solving = self._running_since_s is not None and self._job_digest not in digests
+        if len(digests) > 1 or is_solving or self._unsolved_since_s < math.inf:
+            return True
+        claims = (each for index, each in self._claims.items() if self._participants[1, index])
+        return any(not each.bid_root.size for each in claims)
+
+    def compute_answer_timeout(self) -> float:
+        """Return how long the first bid for new links waits for the others."""
+        timeout_s = min(LATE_REPLY_FACTOR * self._bids.solve_s, self._timing.renewal_interval_s)
+        return max(timeout_s, MAX_REPLY_TIMEOUT_S)
 
     def get_next_deadline(self) -> float:
         is_due = self._is_send_due and self._rate_root is not None
@@ -211,7 +254,8 @@ class SliceLending:
 
     def _apply_bid(self) -> None:
         self._claim[:, self._config.slice_index] = _square(self._bids.root[:-1])
-        self._is_send_due = True
+        digest = 0 if self._bids.is_outdated else self._published_digest
+        self.links_digests[self._config.slice_index], self._is_send_due = digest, True
 
     def _compute_reachable_capacity(self) -> FloatArray:
         view, topology = self._view, self._config.network.topology
@@ -237,7 +281,23 @@ class SliceLending:
             resume_at_s = max(resume_at_s, min(self._paced_until_s, stable_at_s))
         if self._bids.is_outdated:
             resume_at_s = self._bids.job_at_s
-        return max(self._job_at_s, resume_at_s) if self._running_since_s is None else math.inf
+        if self._running_since_s is not None:
+            return math.inf
+        return max(self._job_at_s, resume_at_s, self._get_settling_time())
+
+    def _get_settling_time(self) -> float:
+        """Return until when a job awaits an event's link state, and its new relays' rates."""
+        if self._unsolved_since_s == math.inf:
+            return -math.inf
+        has_rates = all(
+            self._participants[1, index] and self._claims[index].sender == router
+            for index, router in self._view.relays.items() - self._job_relays.items()
+            if index != self._config.slice_index
+        )
+        if has_rates and self._link_reports.find_disputed_links() <= self._disputed_links:
+            return -math.inf
+        end_s = self._unsolved_since_s + self._timing.renewal_interval_s
+        return min(self._links_changed_at_s + MAX_QUIET_TIME_S, end_s)
 
     def _update_rates(self, now_s: float) -> None:
         network, self._rates_at_s = self._config.network, math.inf
@@ -278,9 +338,20 @@ class SliceLending:
         traffic = NetworkTraffic(rate_gbps, view.active_gbps, constraints, is_pooled)
         granted_share = np.where(granted_share > 0, granted_share, config.own_share)
         is_requested = self._is_requested or self._bids.is_outdated
-        self._job = BidJob(self._bidder, now_s, traffic, granted_share, is_requested)
+        keeps_solution, self._needs_present_rates = not self._needs_present_rates, False
+        self._job = BidJob(
+            self._bidder, now_s, traffic, granted_share, is_requested, keeps_solution
+        )
         self._bids.record_job()
         self._running_since_s, self._is_requested = now_s, False
+        self._job_digest, self._is_job_requested = _compute_digest(view.link_state), is_requested
+        self._disputed_links = self._link_reports.find_disputed_links()
+        self._job_relays = view.relays
+
+
+def _compute_digest(link_state: LinkState) -> int:
+    links = sorted(link_state.down_links | link_state.drained_links)
+    return 1 + zlib.crc32(np.array(links, "<i4").tobytes())
 
 
 def _take_root(value: FloatArray) -> FloatArray:

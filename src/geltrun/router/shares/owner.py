@@ -128,6 +128,9 @@ class ShareOwner:
                 self._challenge_s = np.where(is_new, challenge_s, self._challenge_s)
                 self._is_challenged = True
 
+    def has_other_drains(self, view: NetworkView, previous: NetworkView) -> bool:
+        return view.is_drained[self._arcs].tobytes() != previous.is_drained[self._arcs].tobytes()
+
     def request_division(self, now_s: float) -> None:
         self._is_settled, self.issue_at_s = False, now_s
 

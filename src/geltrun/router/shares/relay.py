@@ -20,6 +20,7 @@ from geltrun.model.shares import (
     decode_granted_share,
 )
 from geltrun.router.shares.lending import SliceLending
+from geltrun.router.shares.link_reports import LinkReports
 from geltrun.router.shares.membership import Membership
 from geltrun.router.shares.relay_tables import RelayTables
 from geltrun.router.shares.rounds import MAX_REPLY_TIMEOUT_S, RoundTimer
@@ -36,6 +37,7 @@ class Relay:
         view: NetworkView,
         timing: ShareTiming,
         membership: Membership,
+        link_reports: LinkReports,
         now_s: float,
     ) -> None:
         self._membership = membership
@@ -43,7 +45,7 @@ class Relay:
         self._tables = RelayTables(config)
         self._rounds = RoundTimer(timing)
         self._rounds.record_news(now_s)
-        self.lending = SliceLending(config, view, timing, now_s)
+        self.lending = SliceLending(config, view, timing, link_reports, now_s)
         self._heard_at_s = np.full(config.network.slice_count, now_s)  # from each slice's relay
         self._started_at_s = now_s
         latency_ms = compute_sample_latency(config.network.topology)
@@ -53,6 +55,8 @@ class Relay:
         self._bidders: set[int] = set()  # the slices with a bid that the owners lack
         self._publish_at_s = self._publish_by_s = math.inf  # the latter while it is solving
         self._is_solving = False
+        self._published_digests = self.lending.links_digests.copy()
+        self._answer_by_s = math.inf  # the end of the wait for the other bids for new links
         self._claim: FloatArray | None = None
         self._retained_share: FloatArray | None = None
 
@@ -95,7 +99,7 @@ class Relay:
             flags = message.is_urgent, message.is_renewal
             rounds.record_peer_report(sender, message.round_number, *flags, now_s)
             if message.has_new_bids and self._bidders:
-                self._publish_at_s = self._publish_by_s = -math.inf
+                self._publish_at_s = self._publish_by_s = self._answer_by_s = -math.inf
             return
         if tables.merge_member_report(message, max_time_s) or message.is_urgent:
             rounds.record_news(now_s)
@@ -158,9 +162,14 @@ class Relay:
         delay_s *= not self._bidders.issuperset(self._view.relays)
         self._publish_at_s = min(self._publish_at_s, now_s + delay_s)
         self._publish_by_s = min(self._publish_by_s, now_s + MAX_REPLY_TIMEOUT_S)
+        if self.lending.links_digests[slice_index] not in (0, self._published_digests[slice_index]):
+            timeout_s = self.lending.compute_answer_timeout()
+            self._answer_by_s = min(self._answer_by_s, now_s + timeout_s)
 
     def _get_publication_time(self) -> float:
         publish_at_s = self._publish_by_s if self._is_solving else self._publish_at_s
+        if self._answer_by_s < math.inf and self.lending.awaits_bids():
+            publish_at_s = self._answer_by_s
         is_ready = self._rounds.can_publish or publish_at_s == -math.inf
         return max(publish_at_s, self._rounds.get_ready_time()) if is_ready else math.inf
 
@@ -171,6 +180,8 @@ class Relay:
         rounds, view, tables = self._rounds, self._view, self._tables
         if has_new_bids := now_s >= self._get_publication_time():
             self._bidders, self._publish_at_s, self._publish_by_s = set(), math.inf, math.inf
+            self._answer_by_s = math.inf
+            self._published_digests = self.lending.links_digests.copy()
             self._claim = self.lending.get_claims()
             rounds.record_publication(now_s)
         if not self._bidders or self._retained_share is None:

@@ -59,7 +59,9 @@ class RevocationState:
     def discard_static_releases(self, owners: Sequence[int]) -> None:
         """``owners`` have restarted without the record of static shares, and may have lent."""
         released_s = self.released_until_s
-        released_s[np.isin(range(len(released_s)), owners) & (released_s == math.inf)] = -math.inf
+        for owner in owners:
+            if owner < len(released_s) and released_s[owner] == math.inf:
+                released_s[owner] = -math.inf
 
     def merge_advertisements(
         self,

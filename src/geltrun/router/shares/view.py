@@ -91,6 +91,9 @@ class NetworkView:
             and np.array_equal(self.active_gbps, other.active_gbps)
         )
 
+    def has_same_routers(self, other: "NetworkView") -> bool:
+        return self.is_reachable.tobytes() == other.is_reachable.tobytes()
+
     def find_isolated_slices(self, router_slice: IntArray) -> BoolArray:
         """Return for each slice whether all of its routers are isolated."""
         is_isolated: BoolArray = np.bincount(router_slice, ~self.is_isolated) == 0
@@ -104,12 +107,8 @@ def build_view(
     network, topology = config.network, config.network.topology
     capacity_gbps, is_drained, component = _evaluate_links(topology, link_state)
     is_reachable = component == component[config.router]
-    routers = sort_relay_candidates(network)
-    routers = routers[is_reachable[routers]]
-    ranking = routers[np.isin(routers, list(new_routers)).argsort(kind="stable")]
-    routers = ranking[::-1]
-    relays = dict(zip(network.router_slice[routers].tolist(), routers.tolist(), strict=True))
-    is_isolated = np.zeros_like(is_reachable)
+    ranking, relays = _rank_relays(network, is_reachable.tobytes(), tuple(new_routers))
+    is_isolated = np.zeros(len(is_reachable), bool)
     active_gbps = capacity_gbps
     if active := config.active_topology:
         links = [
@@ -143,14 +142,30 @@ def sort_relay_candidates(network: Network) -> IntArray:
     return routers
 
 
+@lru_cache(maxsize=2)
+def _rank_relays(
+    network: Network, is_reachable: bytes, new_routers: tuple[int, ...]
+) -> tuple[IntArray, dict[int, int]]:
+    """Return ``NetworkView.ranking`` and ``relays``. The caller must not modify them."""
+    ranking = sort_relay_candidates(network)
+    ranking = ranking[np.frombuffer(is_reachable, bool).take(ranking)]
+    if new_routers:
+        is_new = np.bincount(new_routers, minlength=len(is_reachable)).take(ranking) > 0
+        ranking = np.concatenate([ranking[~is_new], ranking[is_new]])
+    routers = ranking[::-1]
+    return ranking, dict(zip(network.router_slice[routers].tolist(), routers.tolist(), strict=True))
+
+
 @lru_cache(maxsize=4)
 def _evaluate_links(
     topology: Topology, link_state: LinkState
 ) -> tuple[FloatArray, BoolArray, IntArray]:
-    is_live = topology.compute_arc_capacity(link_state.down_links) > 0
-    capacity_gbps = topology.compute_arc_capacity(link_state.down_links | link_state.drained_links)
+    capacity_gbps = topology.compute_arc_capacity(link_state.down_links)
+    is_live = capacity_gbps > 0
+    if links := link_state.drained_links:
+        capacity_gbps = topology.compute_arc_capacity(link_state.down_links | links)
     is_drained = is_live & (capacity_gbps == 0)
     for router in link_state.drained_sites:
         is_drained |= (topology.arc_tail == router) | (topology.arc_head == router)
-    is_adjacent = is_live.reshape(-1, 2).any(axis=1).repeat(2)
+    is_adjacent = (is_live[::2] | is_live[1::2]).repeat(2)
     return capacity_gbps, is_drained, topology.find_components(is_adjacent)

@@ -120,7 +120,8 @@ class SliceBidder:
         is_request = not old or bool((old.job.traffic.is_pooled != traffic.is_pooled).any())
         is_request |= not is_repair and age_s > TRANSFER_TIMEOUT_S and self._check_loans(job)
         is_due, solved = is_request or job.is_requested, old
-        if not solved or is_repair or self._is_solve_due(solved.job, job, is_due):
+        needs_rates = is_request or (job.is_requested and not job.keeps_solution)
+        if not solved or is_repair or self._is_solve_due(solved.job, job, needs_rates):
             self._solved = solved = self._solve_network(job, peaks)
             self._recalled_share = np.minimum(self._recalled_share, solved.bid[-1, self._index])
             is_request |= not is_due and self._is_gain(solved, job)

@@ -37,6 +37,7 @@ class BidJob(NamedTuple):
     traffic: NetworkTraffic
     granted_share: FloatArray  # [arc], this slice's shares in force
     is_requested: bool  # another slice has published a bid, which needs this one's to fit
+    keeps_solution: bool = False  # that bid is for new links, so noise in the rates needs no solve
 
 
 class BidResult(NamedTuple):
