@@ -41,6 +41,11 @@ def sum_by_index(index: IntArray, value: FloatArray, length: int) -> FloatArray:
     return np.bincount(index, value, length).astype(np.float64, copy=False)
 
 
+def take_values(value: FloatArray, index: IntArray) -> FloatArray:
+    """Unlike ``np.take``, it needs no runtime library in compiled code."""
+    return value.take(index)
+
+
 def replace_values(value: FloatArray, is_replaced: BoolArray, replacement: float) -> FloatArray:
     """Unlike ``np.where``, it needs no broadcasting in compiled code."""
     return np.where(is_replaced, replacement, value)

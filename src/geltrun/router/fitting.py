@@ -6,7 +6,7 @@ the same source on numpy where that code is not loaded.
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, replace_values
+from geltrun.model.arrays import FloatArray, replace_values, sum_by_index, take_values
 from geltrun.model.packing import (
     EPSILON_GBPS,
     USABLE_FRACTION,
@@ -164,17 +164,23 @@ def _scale_flows(
     """
     weight = split + preference * (paths.repeat_by_path(paths.sum_by_demand(split)) == 0)
     price = last_step = np.zeros(len(budget_gbps))
-    tolerance_gbps, divisor_gbps = SCALING_TOLERANCE * demand_gbps.sum(), budget_gbps + EPSILON_GBPS
+    tolerance_gbps = SCALING_TOLERANCE * demand_gbps.sum()
     for _ in range(MAX_SCALING_ROUNDS):
         flow_gbps = _divide_demands(paths, demand_gbps, weight)
         load_gbps = paths.compute_arc_load(flow_gbps, len(budget_gbps))
-        excess_gbps = load_gbps - budget_gbps
-        if (np.abs(excess_gbps) * ((excess_gbps > 0) | (price > 0))).sum() <= tolerance_gbps:
+        # The other arcs, about six in seven, have a price and a step of 0 after this round.
+        arcs = ((load_gbps > budget_gbps) | (price > 0)).nonzero()[0]
+        load_gbps, limit_gbps = take_values(load_gbps, arcs), take_values(budget_gbps, arcs)
+        if np.abs(load_gbps - limit_gbps).sum() <= tolerance_gbps:
             break
-        step = SCALING_MOMENTUM * last_step + np.log((load_gbps + EPSILON_GBPS) / divisor_gbps)
-        new_price = np.minimum(np.maximum(price + step, 0.0), MAX_ARC_PRICE)
-        last_step = np.minimum(np.maximum(new_price - price, -MAX_MOMENTUM_STEP), MAX_MOMENTUM_STEP)
-        price, weight = new_price, preference * np.exp(paths.sum_along_paths(-new_price))
+        old_price = take_values(price, arcs)
+        step = np.log((load_gbps + EPSILON_GBPS) / (limit_gbps + EPSILON_GBPS))
+        step = SCALING_MOMENTUM * take_values(last_step, arcs) + step
+        new_price = np.minimum(np.maximum(old_price + step, 0.0), MAX_ARC_PRICE)
+        step = np.minimum(np.maximum(new_price - old_price, -MAX_MOMENTUM_STEP), MAX_MOMENTUM_STEP)
+        price = sum_by_index(arcs, new_price, len(budget_gbps))
+        last_step = sum_by_index(arcs, step, len(budget_gbps))
+        weight = preference * np.exp(-paths.sum_along_paths(price))
     # A backup stays idle unless congestion has raised its part above its preference.
     is_minor = weight <= BACKUP_PREFERENCE * paths.repeat_by_path(paths.sum_by_demand(weight))
     return _divide_demands(paths, demand_gbps, weight * ~(is_minor & (split == 0)))

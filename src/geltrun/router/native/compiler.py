@@ -170,6 +170,25 @@ def replace_values(value: Any, is_replaced: Any, replacement: Any) -> Any:
     return result
 
 
+def sum_by_index(index: Any, value: Any, length: Any) -> Any:
+    total = np.zeros(length)
+    for entry in range(len(index)):
+        total[index[entry]] += value[entry]
+    return total
+
+
+def take_values(value: Any, index: Any) -> Any:
+    result = np.empty(len(index))
+    for entry in range(len(index)):
+        result[entry] = value[index[entry]]
+    return result
+
+
+_SUBSTITUTES = {
+    arrays.replace_values: replace_values,
+    arrays.sum_by_index: sum_by_index,
+    arrays.take_values: take_values,
+}
 _METHODS = (
     compute_arc_load,
     sum_by_demand,
@@ -247,6 +266,10 @@ def _compile_entry(kernel: Kernel) -> tuple[str, str]:
     return compiled.library.get_llvm_str(), compiled.fndesc.llvm_func_name
 
 
+def _register_substitute(original: object, substitute: Callable[..., Any]) -> None:
+    overload(original, _OPTIONS)(wraps(substitute)(lambda *_: substitute))
+
+
 def _register_method(method: Callable[..., Any]) -> None:
     @wraps(method)
     def select_method(paths: Any, *_: Any) -> Any:
@@ -269,8 +292,9 @@ def compile_kernels() -> bytes:
     }
     for module in packing, plan, fitting:
         functions |= {each for each in vars(module).values() if inspect.isfunction(each)}
-    overload(arrays.replace_values, _OPTIONS)(wraps(replace_values)(lambda *_: replace_values))
-    for function in functions - {arrays.replace_values}:
+    for original, substitute in _SUBSTITUTES.items():
+        _register_substitute(original, substitute)
+    for function in functions - _SUBSTITUTES.keys():
         register_jitable(**_OPTIONS)(function)
     register_jitable(**_UNCHECKED_OPTIONS)(_add_indexed)
     for method in _METHODS:
