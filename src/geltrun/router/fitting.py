@@ -22,7 +22,7 @@ from geltrun.model.packing import (
 )
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import LIMIT_BIT_COUNT, round_down, round_flows, select_live_weights
-from geltrun.router.native.kernel import Kernel, Traffic
+from geltrun.router.native.kernel import Kernel, LocalPaths, Traffic
 
 MAX_LIMIT_GBPS = 1e30  # exceeds every budget, and stands in for an infinite limit
 MAX_SCALING_ROUNDS = 22
@@ -150,7 +150,7 @@ def _normalize_weights(paths: PathSet, weight: FloatArray) -> FloatArray:
 
 
 def _scale_flows(
-    paths: PathSet,
+    paths: LocalPaths,
     split: FloatArray,
     preference: FloatArray,
     demand_gbps: FloatArray,
@@ -163,8 +163,13 @@ def _scale_flows(
     fits. So one policy's burst moves others to their backups.
     """
     weight = split + preference * (paths.repeat_by_path(paths.sum_by_demand(split)) == 0)
-    price = last_step = np.zeros(len(budget_gbps))
+    price: FloatArray = np.zeros(len(budget_gbps))
+    last_step = price
     tolerance_gbps = SCALING_TOLERANCE * demand_gbps.sum()
+    # The rounds skip the paths without flow, and the arcs that no flows can overload.
+    max_flow_gbps = paths.repeat_by_path(demand_gbps) * (preference > 0)
+    can_overload = paths.compute_arc_load(max_flow_gbps, len(budget_gbps)) > budget_gbps
+    paths = paths.select_hops(max_flow_gbps > 0, can_overload)
     for _ in range(MAX_SCALING_ROUNDS):
         flow_gbps = _divide_demands(paths, demand_gbps, weight)
         load_gbps = paths.compute_arc_load(flow_gbps, len(budget_gbps))

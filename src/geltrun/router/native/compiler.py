@@ -163,6 +163,16 @@ def repeat_by_path(paths: Any, demand_value: Any) -> Any:
     return value
 
 
+def select_hops(paths: Any, is_path_selected: Any, is_arc_selected: Any) -> Any:
+    _check_length(len(is_path_selected), len(paths.path_demand))
+    _check_length(len(is_arc_selected), paths.arc_count)
+    arc, path, count = np.empty_like(paths.arc), np.empty_like(paths.hop_path), 0
+    for hop in range(len(arc)):
+        arc[count], path[count] = paths.arc[hop], paths.hop_path[hop]
+        count += is_path_selected[paths.hop_path[hop]] & is_arc_selected[paths.arc[hop]]
+    return _Paths(arc[:count], path[:count], paths.path_demand, paths.demand_count, paths.arc_count)
+
+
 def replace_values(value: Any, is_replaced: Any, replacement: Any) -> Any:
     result = np.empty(len(value))
     for index in range(len(value)):
@@ -184,7 +194,7 @@ def take_values(value: Any, index: Any) -> Any:
     return result
 
 
-_SUBSTITUTES = {
+_SUBSTITUTES: dict[object, Callable[..., Any]] = {
     arrays.replace_values: replace_values,
     arrays.sum_by_index: sum_by_index,
     arrays.take_values: take_values,
@@ -196,6 +206,7 @@ _METHODS = (
     compute_path_minimum,
     compute_demand_minimum,
     repeat_by_path,
+    select_hops,
 )
 
 

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray, compute_row_lengths
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets, compute_row_lengths
 from geltrun.model.paths import PathSet
 
 # numba's calling convention: the result's length, an exception, and then the argument, which
@@ -34,6 +34,12 @@ class LocalPaths(PathSet):
     def select_demands(self, demands: IntArray) -> "LocalPaths":
         paths = super().select_demands(demands)
         return LocalPaths(paths.demand_offset, paths.path_offset, paths.arc)
+
+    def select_hops(self, is_path_selected: BoolArray, is_arc_selected: BoolArray) -> "LocalPaths":
+        """A path of the result may have no arc, which only ``compute_path_minimum`` forbids."""
+        is_selected = is_path_selected.take(self.hop_path) & is_arc_selected.take(self.arc)
+        path_offset = build_offsets(is_selected.astype(np.int32)).take(self.path_offset)
+        return LocalPaths(self.demand_offset, path_offset, self.arc[is_selected])
 
 
 class Traffic(NamedTuple):
