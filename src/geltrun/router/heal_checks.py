@@ -34,6 +34,7 @@ class HealChecks:
         self._database = database
         self.healing_links: frozenset[int] = frozenset()
         self.next_deadline_s = math.inf
+        self.awaits_advertisements = False  # an echo, or a neighbour's end of a returning bundle
         self.overload_ratio = 1.0  # set by the caller; see ``overload``
         self._down_links: frozenset[int] = frozenset()  # the last result
         self._probed_links: frozenset[int] = frozenset()  # of those, beside a member that was up
@@ -100,6 +101,7 @@ class HealChecks:
         if len(held_links) < len(release_at_s):
             self._backoff.record_event(now_s, self.overload_ratio)
         self.healing_links = frozenset(healing_links & held_links)
+        self.awaits_advertisements = self.is_returning or bool(uninformed_neighbours and held_links)
         deadlines_s = [release_at_s[link] for link in held_links]
         self.next_deadline_s = min([*deadlines_s, return_at_s if self.is_returning else math.inf])
         self._down_links = down_links = down_links | held_links
@@ -163,10 +165,13 @@ def find_links_held_down(
     database: LinkStateDatabase, generation_ids: set[int], own_router: int
 ) -> frozenset[int]:
     """A router without an echo may lack a generation, and its own heal may be in flight."""
+    entries = map(database.advertisements.get, range(database.topology.router_count))
     ignored_origins = {
-        router
-        for router in range(database.topology.router_count)
-        if not generation_ids.issubset(database.get_link_advertisement(router).generation_ids)
+        entry.origin
+        for entry in entries
+        if isinstance(entry, LinkAdvertisement)
+        and entry.down_links
+        and not generation_ids.issubset(entry.generation_ids)
     }
     return database.get_links_reported_down(ignored_origins - {own_router})
 

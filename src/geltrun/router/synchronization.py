@@ -44,7 +44,7 @@ from geltrun.model.topology import Topology
 from geltrun.router.bundles import find_bundles, find_partial_failures, find_unverified_links
 from geltrun.router.damping import FlapDamper
 from geltrun.router.flooding import Flooder
-from geltrun.router.heal_checks import HealChecks, select_echoes
+from geltrun.router.heal_checks import HealChecks, list_uninformed_routers, select_echoes
 from geltrun.router.heal_delay import HealDelay
 from geltrun.router.joint_starts import JointStarts
 from geltrun.router.probes import Probes
@@ -118,7 +118,9 @@ class Synchronizer:
         self._adjacent_neighbours: set[int] = set()  # usable at the last ``advance``
         self._unsynchronized_neighbours: set[int] = set()  # by their last update
         self._settling_links: frozenset[int] = frozenset()  # down until ``settle_at_s``
+        self._heard_neighbours: set[int] = set()  # since the router was last synchronized
         self._is_broadcast_due = False  # of the router's votes or state
+        self._is_advance_due = False
         if not is_first_start:
             self._desynchronize(SynchronizationState.STARTING)
             self.flooder.unheard_neighbours.update(self.bundles)
@@ -156,6 +158,7 @@ class Synchronizer:
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called."""
         return min(
+            -math.inf if self._is_advance_due else math.inf,
             self._timeout_at_s if self._awaits_first_responses else self._get_completion_time(),
             self.clocks.get_announcement_time(),
             self.damper.release_at_s,
@@ -253,10 +256,12 @@ class Synchronizer:
         """Take the sequences and the clock of an update that is no response."""
         self.witnesses.record_update(neighbour, update)
         self.probes.end_wait(neighbour)
+        self._heard_neighbours.add(neighbour)
         if not update.is_synchronized:  # The neighbour has restarted, so the links did not flap.
             self.damper.forget_failures(self.bundles.get(neighbour, frozenset()))
             self._unsynchronized_neighbours.add(neighbour)
             self._heal_checks.record_neighbour_start(neighbour)
+            self._is_advance_due |= self.is_starting and bool(self._hold_down.end_times_s)
         else:
             self._record_synchronized_neighbour(neighbour)
         if self._adjacencies.get(neighbour) is not AdjacencyState.UP:
@@ -296,7 +301,7 @@ class Synchronizer:
 
     def advance(self, now_s: float) -> None:
         """Finish synchronizing if that is due, and prepare the updates for the neighbours."""
-        was_starting = self.is_starting
+        was_starting, self._is_advance_due = self.is_starting, False
         self._end_complete_wait(now_s)
         if now_s >= self._get_completion_time() and not self.clocks.correction_s:
             if was_starting:
@@ -307,12 +312,13 @@ class Synchronizer:
             self._awaits_first_responses, self._is_broadcast_due = False, True
             self._select_time()
         elif now_s >= self._timeout_at_s and not self.clocks.correction_s:
-            self._awaits_first_responses = False
+            self._awaits_first_responses, self._is_broadcast_due = False, True
             self._select_time()
         if now_s >= self.clocks.get_announcement_time():
             self._select_time()
             self.clocks.record_announcement(now_s)
-            self._is_broadcast_due = True
+            # Neighbours that start too take votes only from responses, and the end announces them.
+            self._is_broadcast_due |= not self._awaits_first_responses
         for neighbour in self.probes.take_due_neighbours(self.clocks.latencies_s, now_s):
             if self.probes.is_probing(neighbour):
                 self.witnesses.receivers.add(neighbour)
@@ -334,7 +340,7 @@ class Synchronizer:
         )
         self._hold_down.advance(now_s)
         delayed_links = self._settling_links.union(
-            self._heal_delay.delayed_links, self._hold_down.end_times_s
+            self._heal_delay.delayed_links, self._select_held_links()
         )
         withheld_links, unverified_links = find_unverified_links(
             self.database.topology,
@@ -360,8 +366,7 @@ class Synchronizer:
             entry = self.database.get_link_advertisement(self._router)
             self.down_links |= self.blocked_links.intersection(entry.down_links)
             down_links = self.down_links
-        is_healing = self._heal_checks.next_deadline_s < math.inf
-        self.flooder.awaits_advertisements = is_healing or bool(
+        self.flooder.awaits_advertisements = self._heal_checks.awaits_advertisements or bool(
             self._joint_starts.blocked_neighbours
         )
         self.up_neighbours = [n for n, links in self.bundles.items() if links - down_links]
@@ -417,6 +422,14 @@ class Synchronizer:
             lost_sequence=self.witnesses.lost_sequence,
         )
 
+    def _select_held_links(self) -> Collection[int]:
+        """Only a neighbour that starts too can bring a bundle up before the end of a start."""
+        if not self.is_starting:
+            return self._hold_down.end_times_s
+        bundles = (self.bundles.get(each, ()) for each in self._unsynchronized_neighbours)
+        advertised_links = self.database.get_link_advertisement(self._router).down_links
+        return self._hold_down.end_times_s.keys() & set(advertised_links).union(*bundles)
+
     def _record_synchronized_neighbour(self, neighbour: int) -> None:
         if neighbour in self._unsynchronized_neighbours:  # It checks its clock by an update.
             self._unsynchronized_neighbours.remove(neighbour)
@@ -427,6 +440,7 @@ class Synchronizer:
         self._timeout_at_s = math.inf if self.bundles else -math.inf
         self._awaits_first_responses, self._responded_at_s = self.is_starting, math.inf
         self._is_group_start, self._extended_at_s = False, math.inf
+        self._heard_neighbours = set()
         if self.is_starting:
             self._change_adjacencies(AdjacencyState.UP, AdjacencyState.PENDING)
 
@@ -451,12 +465,22 @@ class Synchronizer:
     def _compute_timeout(self) -> float:
         slowdown = min(self._cpu_slowdown, MAX_START_SLOWDOWN)
         pending = self._list_neighbours(AdjacencyState.PENDING)
-        if not self._is_group_start or all(map(self._is_reported_down, pending)):
+        if slowdown > 1 and not (
+            self._expects_response(pending)
+            or (self._is_group_start and not all(map(self._is_reported_down, pending)))
+        ):
             slowdown = 1.0
         return min(
             self._extended_at_s + slowdown * RESPONSE_TIMEOUT_S,
             self._responded_at_s + slowdown * MAX_START_WAIT_S,
         )
+
+    def _expects_response(self, neighbours: Collection[int]) -> bool:
+        """Whether one of them runs, or was revoked and so may return with this router's group."""
+        if not self._heard_neighbours.isdisjoint(neighbours):
+            return True
+        revoked_routers = list_uninformed_routers(self.database, self.database.generations.values())
+        return self._is_group_start and not set(revoked_routers).isdisjoint(neighbours)
 
     def _is_reported_down(self, neighbour: int) -> bool:
         """Whether a router has lost its bundle to ``neighbour``, and so runs without it."""
@@ -470,7 +494,9 @@ class Synchronizer:
         pending, up = map(self._list_neighbours, (AdjacencyState.PENDING, AdjacencyState.UP))
         if not pending:
             return False
-        if len(pending) >= len(up) or not all(map(self._is_reported_down, pending)):
+        if len(pending) >= len(up) or self._expects_response(pending):
+            return True
+        if not all(map(self._is_reported_down, pending)):
             return True
         topology, down_links = self.database.topology, self.database.link_state.down_links
         is_live = topology.find_connecting_arcs(down_links.union(*self.bundles.values()))
