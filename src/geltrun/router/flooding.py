@@ -418,7 +418,13 @@ class Flooder:
             is_up = link not in self._get_link_advertisement(other_end).down_links
             if other_end == self._router or (is_up and (is_reachable or self._reaches(other_end))):
                 return Priority.DEFERRED
+            if not is_reachable and self._reaches(other_end) and self._is_in_minority():
+                return Priority.DEFERRED  # See ``heal_barrier``.
         return Priority.LATENT
+
+    def _is_in_minority(self) -> bool:
+        is_reachable = self._database.find_reachable_routers(self._router)
+        return bool(2 * np.count_nonzero(is_reachable) <= len(is_reachable))
 
     def _is_revoked(self, router: int) -> bool:
         return any(router in each.revoked_sites for each in self._database.generations.values())

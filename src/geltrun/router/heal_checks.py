@@ -9,7 +9,8 @@
 - A router that returns keeps its links down until its neighbours have advertised them as up. The
   other routers then see one change, its own advertisement. If it returns with others, it also
   waits for its neighbours' starts. If the group was revoked, the echoes release all of it at once.
-- Heals that follow each other closely share one advertisement.
+- Heals that follow each other closely share one advertisement, and those of a large cut one change
+  of link state (see ``heal_barrier``).
 """
 
 import math
@@ -18,6 +19,7 @@ from collections.abc import Collection, Iterable, Mapping
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import Generation, LinkAdvertisement
 from geltrun.router.flooding import Backoff
+from geltrun.router.heal_barrier import HealBarrier
 from geltrun.router.liveness import MAX_HOLD_TIME_S
 
 PARTIAL_HEAL_DELAY_S = 1.0  # one flood and one round of probes
@@ -42,10 +44,12 @@ class HealChecks:
         self._backoff = Backoff(MAX_HEAL_INTERVAL_S)
         self._returning_bundles: dict[int, frozenset[int]] = {}  # by neighbour
         self._is_in_group, self._started_at_s = False, -math.inf
+        self._barrier = HealBarrier(router, database)
+        self._is_detached = False  # revoked, and still behind a large cut since its start
 
     @property
     def is_returning(self) -> bool:
-        return bool(self._returning_bundles)
+        return bool(self._returning_bundles) or self._is_detached
 
     def record_start(
         self, bundles: Mapping[int, frozenset[int]], bundle_count: int, now_s: float
@@ -55,6 +59,10 @@ class HealChecks:
             n: links for n, links in bundles.items() if self._is_down(n, links)
         }
         self._started_at_s = now_s
+        self._is_detached = any(
+            now_s < each.until_s and self._router in each.revoked_sites
+            for each in self._database.generations.values()
+        )
         self._is_in_group = len(self._returning_bundles) < bundle_count
         links = frozenset[int]().union(*self._returning_bundles.values())
         self._down_links, self._probed_links = self._down_links | links, self._probed_links | links
@@ -94,6 +102,17 @@ class HealChecks:
                     release_at_s[link] = max(release_at_s[link], return_at_s)
                 if neighbour in uninformed_neighbours:
                     release_at_s[link] += ECHO_TIMEOUT_S
+        ready_bundles = {
+            neighbour: links & healed_links
+            for neighbour, links in healed_bundles.items()
+            if any(release_at_s[link] <= now_s for link in links & healed_links)
+        }
+        barrier_end_s = self._barrier.compute_release_time(
+            ready_bundles, RETURN_TIMEOUT_S * self.overload_ratio, GROUP_RETURN_TIMEOUT_S, now_s
+        )
+        for neighbour in self._barrier.held_neighbours:
+            for link in ready_bundles[neighbour]:
+                release_at_s[link] = max(release_at_s[link], barrier_end_s)
         if not self._backoff.is_ready(now_s):
             ready_at_s = self._backoff.ready_at_s
             release_at_s = {link: max(at_s, ready_at_s) for link, at_s in release_at_s.items()}
@@ -101,9 +120,14 @@ class HealChecks:
         if len(held_links) < len(release_at_s):
             self._backoff.record_event(now_s, self.overload_ratio)
         self.healing_links = frozenset(healing_links & held_links)
-        self.awaits_advertisements = self.is_returning or bool(uninformed_neighbours and held_links)
+        self.awaits_advertisements = bool(
+            self._returning_bundles
+            or (uninformed_neighbours and held_links)
+            or barrier_end_s > now_s
+        )
         deadlines_s = [release_at_s[link] for link in held_links]
-        self.next_deadline_s = min([*deadlines_s, return_at_s if self.is_returning else math.inf])
+        deadlines_s += return_at_s if self._returning_bundles else math.inf, self._follow_cut(now_s)
+        self.next_deadline_s = min(deadlines_s)
         self._down_links = down_links = down_links | held_links
         partial_bundles = (links for links in bundles.values() if not links <= down_links)
         self._probed_links = down_links & self._probed_links.union(*partial_bundles)
@@ -123,6 +147,13 @@ class HealChecks:
         if now_s >= return_at_s:
             self._returning_bundles = {}
         return return_at_s
+
+    def _follow_cut(self, now_s: float) -> float:
+        """Return until when the router awaits its group's links, as the other ends await echoes."""
+        end_s = self._started_at_s + ECHO_TIMEOUT_S
+        if self._is_detached and (now_s >= end_s or self._barrier.find_crossing_arcs() is None):
+            self._is_detached = False
+        return end_s if self._is_detached else math.inf
 
     def _is_down(self, neighbour: int, links: frozenset[int]) -> bool:
         return links.issubset(self._database.get_link_advertisement(neighbour).down_links)
