@@ -200,3 +200,89 @@ def test_a_start_does_not_wait_for_a_neighbour_that_all_others_have_lost(
     synchronizer.advance(100.0)
     assert synchronizer.is_starting == is_awaited
     assert (2 in synchronizer.down_links) != is_awaited
+
+
+def cut_off_region(network, region):
+    ends = enumerate(zip(network.topology.link_source, network.topology.link_target, strict=True))
+    links = [link for link, (source, target) in ends if (source in region) != (target in region)]
+    for link in links:
+        network.set_link_failure(link, True)
+    network.run_seconds(20)
+    return links
+
+
+def test_no_bundle_of_a_large_cut_comes_up_while_the_others_follow():
+    network = CountedNetwork(60, (1, 2, 5, 11))
+    links, database = cut_off_region(network, range(15)), network.speakers[40].synchronizer.database
+    links.sort(key=network.topology.link_bundle.item)
+    for index, link in enumerate(links):
+        network.set_link_failure(link, False)
+        network.run_seconds(0.02 * (index % 2))
+        assert index > 0.8 * len(links) or database.link_state.down_links == set(links)
+    network.run_seconds(1)
+    assert not any(s.synchronizer.database.link_state.down_links for s in network.speakers.values())
+
+
+def test_one_link_of_a_large_cut_comes_up_although_the_others_stay_down():
+    network = CountedNetwork(60, (1, 2, 5, 11))
+    links, database = cut_off_region(network, range(15)), network.speakers[40].synchronizer.database
+    bundle = network.topology.find_bundle_links(network.topology.link_bundle[links[0]])
+    for link in bundle:
+        network.set_link_failure(link, False)
+    network.run_seconds(1.5)
+    assert database.link_state.down_links == set(links) - set(bundle)
+
+
+def test_a_revoked_router_inside_a_large_region_joins_only_once_the_region_is_connected():
+    network, region = CountedNetwork(120, (1, 2, 5, 11)), range(30)
+    for site in region:
+        network.detach_speaker(site)
+    network.run_seconds(5)
+    network.speakers[60].originate_advertisements([Generation(0, 1, 1000.0, tuple(region))])
+    network.run_seconds(15)
+    network.start_routers(region)
+    inner = network.speakers[15].synchronizer
+    assert set(inner.bundles) <= set(region)
+    for _ in range(300):
+        network.run_seconds(0.01)
+        assert not inner.has_joined or inner.database.find_reachable_routers(15)[60]
+    assert inner.has_joined
+
+
+@pytest.mark.parametrize("evidence", ["update", "generation"])
+def test_on_scarce_cpus_a_start_awaits_a_lost_neighbour_that_may_be_returning(evidence):
+    topology = build_topology([(0, 1, 100, 1), (0, 2, 100, 1), (2, 3, 100, 1)])
+    synchronizer = Synchronizer(topology, 0, ClusterSettings(), is_first_start=False)
+    synchronizer.set_cpu_slowdown(5.0)
+    synchronizer.merge_advertisements([LinkAdvertisement(3, 1, (2,))])
+    starting = LinkStateUpdate(record_sequence=0, clock_s=100.0)
+    if evidence == "update":
+        synchronizer.record_update(2, starting, 100.0)
+    else:
+        synchronizer.merge_advertisements([Generation(0, 1, 1000.0, (0, 1, 2))])
+    synchronizer.record_response(1, starting, 0.0, 100.0)
+    synchronizer.advance(104.9)
+    assert synchronizer.is_starting
+    synchronizer.advance(105.0)
+    assert synchronizer.is_synchronized
+
+
+@pytest.mark.parametrize("is_neighbour_starting", [False, True])
+def test_a_starting_router_advertises_a_hold_only_beside_a_starting_neighbour(
+    is_neighbour_starting,
+):
+    topology = build_topology([(0, 1, 100, 1), (1, 2, 100, 1), (2, 3, 100, 1)])
+    synchronizer = Synchronizer(topology, 1, ClusterSettings(), is_first_start=False)
+    synchronizer.merge_advertisements([LinkAdvertisement(2, 1, (1,))])
+    synchronizer.advance(100.0)
+    update = LinkStateUpdate(record_sequence=int(not is_neighbour_starting), clock_s=100.0)
+    synchronizer.record_update(2, update, 100.0)
+    if synchronizer.get_next_deadline() <= 100.0:
+        synchronizer.advance(100.0)
+    assert (
+        synchronizer.database.get_link_advertisement(1).down_links == (1,) * is_neighbour_starting
+    )
+    for neighbour in 0, 2:
+        synchronizer.record_response(neighbour, LinkStateUpdate(clock_s=100.1), 0.0, 100.1)
+    synchronizer.advance(100.1)
+    assert synchronizer.is_synchronized and synchronizer.down_links == {1}
