@@ -8,6 +8,7 @@ from geltrun.lab.simulation.flooding import LinkLayer, TransitSpeaker
 from geltrun.lab.simulation.scheduler import Scheduler
 from geltrun.model.messages import Generation, LinkAdvertisement, LinkStateUpdate
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import ShareMode
 from geltrun.router.synchronization import Synchronizer
 from tests.topologies import build_topology
 
@@ -272,7 +273,8 @@ def test_a_starting_router_advertises_a_hold_only_beside_a_starting_neighbour(
     is_neighbour_starting,
 ):
     topology = build_topology([(0, 1, 100, 1), (1, 2, 100, 1), (2, 3, 100, 1)])
-    synchronizer = Synchronizer(topology, 1, ClusterSettings(), is_first_start=False)
+    settings = ClusterSettings(share_mode=ShareMode.DYNAMIC)
+    synchronizer = Synchronizer(topology, 1, settings, is_first_start=False)
     synchronizer.merge_advertisements([LinkAdvertisement(2, 1, (1,))])
     synchronizer.advance(100.0)
     update = LinkStateUpdate(record_sequence=int(not is_neighbour_starting), clock_s=100.0)
