@@ -12,6 +12,7 @@ are timed. Only the timing differs, as in RFC 9667:
 - A copy of grants is the one exception to causal order: it is large, and only its requester reads
   it. So it stays in a backlog until that neighbour is one of the tree, and others overtake it.
 - An echo has the short repair delay toward a neighbour outside the tree, whose heal may await it.
+  A large group that returns first collects its echoes, and they then wait outside it for the heal.
 
 An advertisement is forwarded before it is merged, since a merge costs a local repair, a log record
 and a status push. During a storm both are batched (RFC 8405), and only the shorter delay adds up at
@@ -51,6 +52,7 @@ MAX_DEFERRAL_S = 0.6
 # faster than the delay of the router's timers, or they batch nothing.
 OVERLOAD_EXPONENT = 1.5
 BACKOFF_DOUBLING_COUNT = 2
+MIN_GROUP_ROUTER_COUNT = 16  # A flood of the echoes of fewer routers costs little.
 HOP_COST_MS = 10.0  # it keeps the flooding tree shallow
 
 
@@ -108,6 +110,7 @@ class Flooder:
         # A starting router first awaits their databases, which have most of what it would send.
         self.unheard_neighbours: set[int] = set()
         self.awaits_advertisements = False  # for a heal; each is then merged promptly
+        self.collects_echoes = False  # of its group; the other ends of the cut need all or none
         self.has_partial_heal = False  # among those merged; the caller resets it
         self._router = router
         self._database = database
@@ -280,8 +283,9 @@ class Flooder:
             self._send_at_s.pop(neighbour, None)
         if priority:
             for neighbour in self._select_receivers(self._backlogs.keys() - receivers):
-                is_awaited = has_echo and not self._reaches(neighbour)
-                is_deferred = priority <= Priority.DEFERRED and not is_awaited
+                is_deferred = priority <= Priority.DEFERRED
+                if (has_echo or self.collects_echoes) and not self._reaches(neighbour):
+                    is_deferred = self.collects_echoes
                 delay_s = DEFERRED_REPAIR_DELAY_S if is_deferred else REPAIR_DELAY_S
                 at_s = now_s + self._get_factor() * delay_s * (1 + (neighbour < self._router))
                 self._send_at_s[neighbour] = min(self._send_at_s.get(neighbour, at_s), at_s)
@@ -386,7 +390,9 @@ class Flooder:
             return self._raise_link_priority(priority, advertisement)
         if not isinstance(advertisement, GrantReset | ShareRecord):
             return Priority.NORMAL
-        if kind in (RecordKind.CUTS, RecordKind.ECHO):
+        if kind == RecordKind.CUTS or (
+            kind == RecordKind.ECHO and not self._is_behind_large_cut(advertisement.origin)
+        ):
             return Priority.NORMAL  # A heal can await the echo, also of an unreachable router.
         if not self._reaches(advertisement.origin):
             return max(priority, Priority.LATENT)
@@ -400,7 +406,8 @@ class Flooder:
         if priority is Priority.DEFERRED and self._has_echo and not is_reachable:
             return priority
         is_echo = not set(previous.generation_ids).issuperset(entry.generation_ids)
-        is_awaited = is_echo and self._is_revoked(origin)  # by a heal, which keeps it unreachable
+        # A heal awaits the echo of a revoked router, and keeps it unreachable.
+        is_awaited = is_echo and self._is_revoked(origin) and not self._is_behind_large_cut(origin)
         if is_reachable and (
             is_awaited  # The heal may be beyond the tree.
             or entry.unverified_links != previous.unverified_links
@@ -421,6 +428,13 @@ class Flooder:
             if not is_reachable and self._reaches(other_end) and self._is_in_minority():
                 return Priority.DEFERRED  # See ``heal_barrier``.
         return Priority.LATENT
+
+    def _is_behind_large_cut(self, router: int) -> bool:
+        """Its group passes its echoes to the ends that await them, so the rest need not."""
+        if self._reaches(router) or self._is_in_minority():
+            return False
+        is_reachable = self._database.find_reachable_routers(self._router)
+        return bool(np.count_nonzero(~is_reachable) >= MIN_GROUP_ROUTER_COUNT)
 
     def _is_in_minority(self) -> bool:
         is_reachable = self._database.find_reachable_routers(self._router)

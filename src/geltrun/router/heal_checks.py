@@ -59,13 +59,21 @@ class HealChecks:
             n: links for n, links in bundles.items() if self._is_down(n, links)
         }
         self._started_at_s = now_s
-        self._is_detached = any(
-            now_s < each.until_s and self._router in each.revoked_sites
-            for each in self._database.generations.values()
-        )
+        self._is_detached = self._is_revoked(now_s)
         self._is_in_group = len(self._returning_bundles) < bundle_count
         links = frozenset[int]().union(*self._returning_bundles.values())
         self._down_links, self._probed_links = self._down_links | links, self._probed_links | links
+
+    def lacks_echoes_of_group(self, is_starting: bool, now_s: float) -> bool:
+        """Return whether it returns behind a large cut, with routers that have yet to echo."""
+        if not self._is_detached and not (
+            is_starting
+            and self._is_revoked(now_s)
+            and self._barrier.find_crossing_arcs() is not None
+        ):
+            return False
+        routers, _ = find_missing_echoes(self._database, self._router, now_s)
+        return bool(self._database.find_reachable_routers(self._router)[routers].any())
 
     def record_neighbour_start(self, neighbour: int) -> None:
         """It may wait for this router's advertisement, so this router must not wait for it."""
@@ -154,6 +162,10 @@ class HealChecks:
         if self._is_detached and (now_s >= end_s or self._barrier.find_crossing_arcs() is None):
             self._is_detached = False
         return end_s if self._is_detached else math.inf
+
+    def _is_revoked(self, now_s: float) -> bool:
+        generations = self._database.generations.values()
+        return any(now_s < e.until_s and self._router in e.revoked_sites for e in generations)
 
     def _is_down(self, neighbour: int, links: frozenset[int]) -> bool:
         return links.issubset(self._database.get_link_advertisement(neighbour).down_links)

@@ -245,6 +245,8 @@ class RouterRuntime:
                 or update.clock_s > now_s + MAX_UPDATE_ERROR_S  # That is logged.
                 or neighbour in synchronizer.list_awaited_neighbours()
             )
+            if synchronizer.is_advance_due:
+                self._wake_timer()
             if update.needs_confirmation:
                 self._send_link_state()
         else:

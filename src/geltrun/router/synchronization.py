@@ -120,7 +120,7 @@ class Synchronizer:
         self._settling_links: frozenset[int] = frozenset()  # down until ``settle_at_s``
         self._heard_neighbours: set[int] = set()  # since the router was last synchronized
         self._is_broadcast_due = False  # of the router's votes or state
-        self._is_advance_due = False
+        self.is_advance_due = False  # after an update that shows a start, or its end
         if not is_first_start:
             self._desynchronize(SynchronizationState.STARTING)
             self.flooder.unheard_neighbours.update(self.bundles)
@@ -158,7 +158,7 @@ class Synchronizer:
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called."""
         return min(
-            -math.inf if self._is_advance_due else math.inf,
+            -math.inf if self.is_advance_due else math.inf,
             self._timeout_at_s if self._awaits_first_responses else self._get_completion_time(),
             self.clocks.get_announcement_time(),
             self.damper.release_at_s,
@@ -261,7 +261,7 @@ class Synchronizer:
             self.damper.forget_failures(self.bundles.get(neighbour, frozenset()))
             self._unsynchronized_neighbours.add(neighbour)
             self._heal_checks.record_neighbour_start(neighbour)
-            self._is_advance_due |= self.is_starting and bool(self._hold_down.end_times_s)
+            self.is_advance_due |= self.is_starting and bool(self._hold_down.end_times_s)
         else:
             self._record_synchronized_neighbour(neighbour)
         if self._adjacencies.get(neighbour) is not AdjacencyState.UP:
@@ -301,7 +301,7 @@ class Synchronizer:
 
     def advance(self, now_s: float) -> None:
         """Finish synchronizing if that is due, and prepare the updates for the neighbours."""
-        was_starting, self._is_advance_due = self.is_starting, False
+        was_starting, self.is_advance_due = self.is_starting, False
         self._end_complete_wait(now_s)
         if now_s >= self._get_completion_time() and not self.clocks.correction_s:
             if was_starting:
@@ -371,14 +371,19 @@ class Synchronizer:
         )
         self.up_neighbours = [n for n, links in self.bundles.items() if links - down_links]
         self._advertise_links(unverified_links, was_starting, now_s)
+        self._follow_group_echoes(now_s)
         self._start_probes(has_new_release, now_s)
 
     def list_awaited_neighbours(self) -> list[int]:
         awaits_all = not (self.is_synchronized or self._has_synchronized_response)
+        # Their responses would bring no bundle up, and each tells of the end of its start.
+        starting = self._unsynchronized_neighbours if self.is_synchronized else ()
         return sorted(
             neighbour
             for neighbour, state in self._adjacencies.items()
-            if (awaits_all or state is not AdjacencyState.UP) and self._is_live(neighbour)
+            if (awaits_all or state is not AdjacencyState.UP)
+            and not (state is AdjacencyState.DOWN and neighbour in starting)
+            and self._is_live(neighbour)
         )
 
     def awaits_clock(self, neighbour: int) -> bool:
@@ -434,6 +439,7 @@ class Synchronizer:
         if neighbour in self._unsynchronized_neighbours:  # It checks its clock by an update.
             self._unsynchronized_neighbours.remove(neighbour)
             self.witnesses.receivers.add(neighbour)
+            self.is_advance_due = True
 
     def _desynchronize(self, state: SynchronizationState) -> None:
         self.state, self._has_synchronized_response = state, False
@@ -571,6 +577,15 @@ class Synchronizer:
         )
         if entry != expected or was_starting:
             self.merge_advertisements([replace(expected, sequence=sequence)])
+
+    def _follow_group_echoes(self, now_s: float) -> None:
+        was_collecting = self.flooder.collects_echoes
+        self.flooder.collects_echoes = self._heal_checks.lacks_echoes_of_group(
+            self.is_starting, now_s
+        )
+        if was_collecting and not self.flooder.collects_echoes:
+            is_reachable = self.database.find_reachable_routers(self._router)
+            self.witnesses.receivers.update(n for n in self.bundles if not is_reachable[n])
 
     def _start_probes(self, has_new_release: bool, now_s: float) -> None:
         previous, links = self._known_down_links, self.database.link_state.down_links

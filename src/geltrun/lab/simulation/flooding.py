@@ -308,6 +308,7 @@ class TransitSpeaker:
             may_send = update.needs_confirmation or not is_throttled
             may_send |= update.is_clock_provisional or self.synchronizer.clocks.is_provisional
             self.synchronizer.record_update(neighbour, update, now_s)
+            may_send |= self.synchronizer.is_advance_due
             self.synchronizer.receive_advertisements(neighbour, update, now_s)
             if not is_throttled:
                 self._merge_batch(now_s, is_forced=True)
