@@ -288,3 +288,33 @@ def test_a_starting_router_advertises_a_hold_only_beside_a_starting_neighbour(
         synchronizer.record_response(neighbour, LinkStateUpdate(clock_s=100.1), 0.0, 100.1)
     synchronizer.advance(100.1)
     assert synchronizer.is_synchronized and synchronizer.down_links == {1}
+
+
+def test_the_heal_of_a_large_cut_over_slow_links_is_one_change_for_a_distant_router():
+    network = CountedNetwork(60, (1, 2, 5, 11))
+    links, database = cut_off_region(network, range(15)), network.speakers[37].synchronizer.database
+    for ends in network._delay_s:
+        network._delay_s[ends] += 0.15 * (min(ends) < 15) * (min(ends) % 3)
+    for link in links:
+        network.set_link_failure(link, False)
+    states = set()
+    for _ in range(500):
+        network.run_seconds(0.01)
+        states.add(database.link_state.down_links)
+    assert states == {frozenset(links), frozenset()}
+
+
+def test_the_echoes_of_a_large_group_reach_a_distant_router_only_with_its_links():
+    network, region = CountedNetwork(120, (1, 2, 5, 11)), range(30)
+    for site in region:
+        network.detach_speaker(site)
+    network.run_seconds(5)
+    network.speakers[60].originate_advertisements([Generation(0, 1, 1000.0, tuple(region))])
+    network.run_seconds(15)
+    network.start_routers(region)
+    database = network.speakers[75].synchronizer.database
+    for _ in range(300):
+        network.run_seconds(0.01)
+        has_echo = bool(database.get_link_advertisement(15).generation_ids)
+        assert has_echo == database.find_reachable_routers(75)[15]
+    assert has_echo

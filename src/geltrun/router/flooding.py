@@ -24,6 +24,7 @@ See journal/flooding.md.
 import math
 from collections.abc import Collection, Hashable, Iterable
 from enum import IntEnum
+from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
@@ -48,6 +49,8 @@ REPAIR_DELAY_S = 0.2
 DEFERRED_REPAIR_DELAY_S = 4.0  # usually a hello comes first; also the longest wait for a merge
 QUIET_TIME_S = 0.1
 MAX_DEFERRAL_S = 0.6
+MAX_HEAL_WAIT_S = 1.5  # after those, while links are up at only one end
+MIN_PENDING_END_COUNT = 4
 # Those times are multiplied by this power of the overload ratio (see ``overload``). They must grow
 # faster than the delay of the router's timers, or they batch nothing.
 OVERLOAD_EXPONENT = 1.5
@@ -62,7 +65,7 @@ class Priority(IntEnum):
     LATENT = 1
     # No safety argument bounds its delay: a heal, an echo or a copy of grants. It has the long
     # repair delay, and is merged once no other has arrived for QUIET_TIME_S, up to MAX_DEFERRAL_S.
-    # The heal of the last down link does not wait.
+    # The heal of the last down link does not wait, and those of a large cut wait for each other.
     DEFERRED = 2
     NORMAL = 3  # it waits only during a storm
     FAILURE = 4  # likewise
@@ -126,6 +129,7 @@ class Flooder:
         self._informants: set[int] = set()  # the senders of news since ``take_receivers``
         self._merge_priority = self._send_priority = Priority.NONE  # the highest that awaits it
         self._quiet_at_s = self._deferred_until_s = math.inf
+        self._heal_end_s = math.inf  # of the wait for the other ends of a batch's heals
         self._send_at_s: dict[int, float] = {}  # by neighbour, apart from the tree
         self._broadcast_at_s = self._sent_at_s = -math.inf
         self._tree: tuple[frozenset[int], TreeNeighbours] | None = None  # with its down links
@@ -209,9 +213,12 @@ class Flooder:
             self._quiet_at_s = min(self._quiet_at_s, now_s + self._get_factor() * QUIET_TIME_S)
         if now_s < self.get_merge_deadline() and not is_forced:
             return []
+        if not is_forced and self._awaits_other_ends(now_s):
+            self._quiet_at_s, self._deferred_until_s = math.inf, self._heal_end_s
+            return []
         self._merge_backoff.record_event(now_s, self._get_factor())
         self._batch, self._unmerged, self._merge_priority = self._unmerged, {}, Priority.NONE
-        self._quiet_at_s = self._deferred_until_s = math.inf
+        self._quiet_at_s = self._deferred_until_s = self._heal_end_s = math.inf
         return list(self._batch.values())
 
     def record_merge_end(self, now_s: float) -> None:
@@ -339,6 +346,27 @@ class Flooder:
         self._deferred_until_s = min(self._deferred_until_s, now_s + factor * delay_s)
         if not is_latent:
             self._quiet_at_s = now_s + factor * QUIET_TIME_S
+
+    def _awaits_other_ends(self, now_s: float) -> bool:
+        """Return whether several routers have yet to follow the other ends of their links up.
+
+        Each of them is about to change link state again, as at the heal of a large cut.
+        """
+        if self._merge_priority is not Priority.DEFERRED or self.awaits_advertisements:
+            return False
+        self._heal_end_s = min(self._heal_end_s, now_s + self._get_factor() * MAX_HEAL_WAIT_S)
+        entries = map(self._get_link_advertisement, self._database.list_reporting_origins())
+        pending = islice(filter(self._precedes_heal, entries), MIN_PENDING_END_COUNT - 1, None)
+        return now_s < self._heal_end_s and any(pending)
+
+    def _precedes_heal(self, entry: LinkAdvertisement) -> bool:
+        """Sequences follow the clock, so the last advertisement of a dead router is earlier."""
+        topology = self._database.topology
+        for link in select_own_links(topology, entry.origin, entry.down_links):
+            other = self._get_link_advertisement(_get_other_end(topology, link, entry.origin))
+            if other.sequence > entry.sequence and link not in other.down_links:
+                return True
+        return False
 
     def _ends_all_failures(self) -> bool:
         """Return whether links are down, and all are up once the next batch is merged."""
