@@ -290,18 +290,18 @@ def test_a_starting_router_advertises_a_hold_only_beside_a_starting_neighbour(
     assert synchronizer.is_synchronized and synchronizer.down_links == {1}
 
 
-def test_the_heal_of_a_large_cut_over_slow_links_is_one_change_for_a_distant_router():
-    network = CountedNetwork(60, (1, 2, 5, 11))
-    links, database = cut_off_region(network, range(15)), network.speakers[37].synchronizer.database
-    for ends in network._delay_s:
-        network._delay_s[ends] += 0.15 * (min(ends) < 15) * (min(ends) % 3)
-    for link in links:
-        network.set_link_failure(link, False)
-    states = set()
-    for _ in range(500):
-        network.run_seconds(0.01)
-        states.add(database.link_state.down_links)
-    assert states == {frozenset(links), frozenset()}
+@pytest.mark.parametrize(("pending_count", "is_merged"), [(0, True), (3, True), (4, False)])
+def test_a_heal_is_merged_once_few_links_are_up_at_only_one_end(pending_count, is_merged):
+    """Router 1 has a link to router 0, which merges, and to each of the routers 2 to 7."""
+    topology = build_topology([(1, router, 100, 1) for router in (0, *range(2, 8))])
+    synchronizer = Synchronizer(topology, 0, ClusterSettings(), is_first_start=True)
+    far_ends = [LinkAdvertisement(router, 1, (router - 1,)) for router in range(2, 8)]
+    synchronizer.merge_advertisements([LinkAdvertisement(1, 1, tuple(range(1, 7))), *far_ends])
+    heals = [LinkAdvertisement(router, 3, ()) for router in range(2 + pending_count, 7)]
+    flooder = synchronizer.flooder
+    flooder.receive_advertisements(1, [LinkAdvertisement(1, 2, (6,)), *heals], 100.0)
+    assert bool(flooder.take_batch(flooder.get_merge_deadline())) == is_merged
+    assert is_merged or flooder.take_batch(flooder.get_merge_deadline())
 
 
 def test_the_echoes_of_a_large_group_reach_a_distant_router_only_with_its_links():

@@ -45,7 +45,7 @@ class HealBarrier:
         is_up = database.topology.find_connecting_arcs(
             database.get_links_reported_down(own_routers)
         )
-        pending_count = np.count_nonzero(is_crossing > is_up)
+        pending_count = int(np.count_nonzero(is_crossing > is_up))
         if pending_count <= MAX_PENDING_FRACTION * np.count_nonzero(is_crossing):
             return -math.inf
         if pending_count < self._pending_count:
