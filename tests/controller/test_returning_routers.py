@@ -70,6 +70,51 @@ def test_a_new_cycle_repeats_the_revocation_only_after_routers_have_stopped_retu
     assert compute_used_share(cluster, SITES[:-1]) == pytest.approx(1)
 
 
+@pytest.mark.parametrize("stopped_count", [7, 13], ids=["minority", "majority"])
+def test_routers_that_return_within_a_round_trip_of_each_other_do_not_wait_for_the_last(
+    stopped_count,
+):
+    cluster = start_cluster(15)
+    sites = range(17 - stopped_count, 17)
+    for site in sites:
+        cluster.stop_router(site)
+    run_seconds(cluster, 5)
+    cluster.environment.delays_s[CONTROLLER] = 0.25
+    for site in sites:
+        cluster.start_router(site)
+        run_seconds(cluster, 0.45)
+    assert list_kinds(cluster, sites[:1]) == ["plan"]
+    run_seconds(cluster, 5)
+    assert list_kinds(cluster, sites) == ["plan"] * len(sites)
+
+
+def test_a_returning_router_gets_no_plan_by_a_quorum_from_before_its_fence():
+    cluster = start_cluster(len(SITES))
+    cluster.stop_router(6)
+    run_seconds(cluster, 5)
+    cluster.environment.delays_s |= {NodeId(Role.ROUTER, site): None for site in SITES[:-1]}
+    plan_count = len(list_events(cluster, PlanSent))
+    cluster.start_router(6)
+    run_seconds(cluster, 10)
+    assert 6 not in [event.headend for event in list_events(cluster, PlanSent)[plan_count:]]
+
+
+@pytest.mark.parametrize("delay_s", [0.0, 0.3, 0.6])
+def test_a_router_that_returns_during_a_revocation_causes_no_further_campaign(delay_s):
+    """A new cycle repeats the revocation, whose two round trips take 1.2 s."""
+    cluster = revoke_majority()
+    cluster.environment.delays_s[CONTROLLER] = 0.3
+    cluster.run_until(SETTINGS.get_cycle_start(1) + 0.01)
+    controller = cluster.find_controller(CONTROLLER).core
+    election_id = controller.election_id
+    run_seconds(cluster, delay_s)
+    cluster.start_router(3)
+    run_seconds(cluster, 10)
+    assert controller.election_id == election_id
+    assert list_events(cluster, RoutersRevoked)[-1].sites == SITES[2:]
+    assert compute_used_share(cluster, SITES[:2]) == pytest.approx(1)
+
+
 def test_returning_router_that_does_not_answer_delays_no_other():
     cluster = revoke_majority()
     cluster.environment.delays_s[NodeId(Role.ROUTER, 6)] = None

@@ -201,14 +201,16 @@ class Controller:
         self._merge_status(status, session.sent.time_s, now_s)
         round_trip_s = now_s - session.sent.time_s
         self._awaited_routers.discard(status.router)
-        session.has_replied = True
+        session.has_replied, is_returning = True, session.is_revoked and not session.is_fenced
         if reply.refusal is Refusal.FOREIGN or self._election.inspect_status(status, now_s):
             self._close_request(session, reply, now_s)
         else:
             self._awaited_routers.clear()
         batch_delay_s = min(max(round_trip_s, MIN_BATCH_DELAY_S), MAX_BATCH_DELAY_S)
         batch_delay_s = min(batch_delay_s, self._settings.cycle_s / 8)
-        self._batch_at_s = now_s + batch_delay_s if self._awaited_routers else now_s
+        batch_at_s = now_s + batch_delay_s if self._awaited_routers else now_s
+        # Routers that return one by one would postpone the votes for the first until the last.
+        self._batch_at_s = min(self._batch_at_s, batch_at_s) if is_returning else batch_at_s
 
     def receive_status(
         self, status: RouterStatus, now_s: float, polled_at_s: float = -math.inf
@@ -483,6 +485,10 @@ class Controller:
             is_resumable = reply.status.resumable_bridge_at_s is not None
             if is_resumable and router not in self._reservation_table.resumptions:
                 self._scheduler.record_reservation_change(now_s)
+            was_neutral = session.is_neutral or not session.fenced_sequence
+            session.is_neutral = was_neutral and self._reservation_table.is_neutral_report(
+                reply.status
+            )
             self._reservation_table.record_fenced(reply, session.has_plan_in_flight, now_s)
             self._last_routings.record_fenced(reply, self._election.term)
             if not session.is_fenced:

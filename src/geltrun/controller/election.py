@@ -3,7 +3,9 @@
 Invariants, among the instances of one generation (docs/design/elections.md has the argument):
 
 1. An instance sends plans only after a quorum has acknowledged requests that were sent after it
-   last fenced a router anew. Any two quorums intersect in a router that has kept its store.
+   last fenced a router anew. Any two quorums intersect in a router that has kept its store. A
+   *neutral* reply, which has no vote and releases no reservation, delays only that router's plan:
+   for the others it changes nothing, as if it were still under way.
 2. A fence replaces only an election ID that this instance has seen. With invariant 1, if another
    instance has sent plans since the table was built, this one sees its ID and starts over.
 3. A bridge time is at most one lease after the cycle of a quorum's last acknowledgment (see
@@ -174,7 +176,7 @@ class Election:
         return Stamp(next(self._sequences), now_s)
 
     def find_quorum_stamp(self) -> Stamp:
-        """Return the latest stamp at or after which a quorum has acknowledged a request.
+        """Return the latest sequence and time of the requests that a quorum has acknowledged.
 
         A quorum is all routers, or a majority that have their stores. The first one breaks a tie.
         One from before the barrier does not count: that router may have lost another instance's
@@ -182,22 +184,25 @@ class Election:
         """
         sessions, announced = self.sessions.values(), self._announced
         stamps = [self._find_majority_stamp(revoked_vote=Stamp())]
-        if not self._is_majority(lambda router: self.sessions[router].is_volatile):
-            stamps.append(min(each.confirmed for each in sessions))
+        stamp = min(each.confirmed for each in sessions)
+        is_volatile = self._is_majority(lambda router: self.sessions[router].is_volatile)
+        if stamp.sequence > self._find_last_fence() and not is_volatile:
+            stamps.append(stamp)
         members = (e for e in sessions if e.has_voted_since(announced))
         stamp = self._find_majority_stamp(max((e.confirmed for e in members), default=Stamp()))
         stamps.append(Stamp(stamp.sequence, min(stamp.time_s, announced.time_s)))
         barrier = self._find_barrier()
-        valid_stamps = (each for each in stamps if each.sequence > barrier)
-        return max(valid_stamps, key=operator.attrgetter("time_s", "sequence"), default=Stamp())
+        stamps = [each for each in stamps if each.sequence > barrier] or [Stamp()]
+        return Stamp(max(each.sequence for each in stamps), max(each.time_s for each in stamps))
 
     def advance(self, now_s: float) -> None:
         if self.state is ElectionState.STANDBY:
             return
         self._follow_migration()
         self._revoked_routers &= self.disconnected_routers
-        if not self._revoking_routers <= self.disconnected_routers:
-            self._revoking_routers = set()  # One of them may now be sent a plan of this election.
+        for router in self._revoking_routers - self.disconnected_routers:
+            self._revoking_routers.remove(router)
+            self.sessions[router].reset_fence()  # It joins, or stores the generation, as a member.
         if self._adopt_generation(now_s):
             self.start_term(now_s)
         elif self._is_revocation_due(now_s):
@@ -212,10 +217,10 @@ class Election:
 
         The latter wait for the end of a phase, since each router that it fences outdates the votes.
         """
-        barrier = self._find_barrier()
+        fenced_sequence = self._find_last_fence()
 
         def is_outdated(stamp: Stamp) -> bool:
-            return stamp.sequence <= barrier or stamp.time_s < confirm_since_s
+            return stamp.sequence <= fenced_sequence or stamp.time_s < confirm_since_s
 
         is_leading = self.state is ElectionState.LEADING
         needs_votes = not is_leading or is_outdated(self.find_quorum_stamp())
@@ -409,7 +414,11 @@ class Election:
         }
 
     def _find_barrier(self) -> int:
-        """Return the sequence at which the latest router was fenced."""
+        """Return the sequence at which the latest router was fenced, without neutral replies."""
+        sessions = self.sessions.values()
+        return max((each.fenced_sequence for each in sessions if not each.is_neutral), default=0)
+
+    def _find_last_fence(self) -> int:
         return max(session.fenced_sequence for session in self.sessions.values())
 
     def _contradicts_reservations(

@@ -32,7 +32,7 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import ControllerConfig
-from geltrun.model.messages import RouterReply
+from geltrun.model.messages import RouterReply, RouterStatus
 from geltrun.model.plan import NO_ALLOWANCE, Allowance, ForwardingKind, Plan
 from geltrun.model.reservations import Grant, Reservation
 from geltrun.model.settings import TIMER_LATENESS, ClusterSettings, Mode
@@ -122,6 +122,15 @@ class ReservationTable:
         """Release every earlier plan. ``plan`` must be the last one sent to its headend."""
         allowance = plan.routing.allowance
         self._set_reservation(plan.headend, allowance, plan.bridge_at_s, plan.safe_at_s)
+
+    def is_neutral_report(self, status: RouterStatus) -> bool:
+        """Return whether it only confirms that the router holds nothing, as after a revocation."""
+        reservation = self._reservations[status.router]
+        return bool(
+            status.kind is ForwardingKind.EMPTY
+            and self.compute_bridge_time(status.safe_at_s) <= reservation.lease_end_s
+            and not (reservation.grant.share.any() or self.lacks_report({status.router}))
+        )
 
     def record_fenced(self, reply: RouterReply, has_plan_in_flight: bool, now_s: float) -> None:
         """Reserve what the router reports. An empty router may keep a plan, but holds none."""

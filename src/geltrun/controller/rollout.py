@@ -110,7 +110,8 @@ class Rollout:
             session = self._election.sessions[router]
             is_connected = router not in self._election.disconnected_routers
             is_due = is_phase_over or not self._get_installed(router)
-            if session.is_fenced and is_connected and is_due and session.is_idle(now_s):
+            is_confirmed = session.is_fenced and not session.awaits_quorum(quorum)
+            if is_confirmed and is_connected and is_due and session.is_idle(now_s):
                 targets[router] = self.result.routings[router].allowance
         if not targets or self._reservation_table.is_bridge_behind:
             return []

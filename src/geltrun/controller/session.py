@@ -45,6 +45,9 @@ class RouterSession:
         self.has_plan_in_flight = False  # a sent plan may yet be accepted
         self.generation_id: int | None = None  # of the fence in force; None if one is needed
         self.fenced_sequence = 0  # taken when a needed fence was last acknowledged
+        self.is_neutral = (
+            False  # its replies in this election all were; see ``controller.election``
+        )
         self.confirmed = Stamp()  # of the last acknowledged request, or of the revocation
         self.is_revoked = False  # in this election, and sent no plan since
         self.is_voter = False  # the router trusted its store at that acknowledgment
@@ -81,11 +84,21 @@ class RouterSession:
         """Return whether the router has a vote, and has needed no new fence since ``stamp``."""
         return self.is_voter and self.fenced_sequence < stamp.sequence
 
+    def awaits_quorum(self, quorum: Stamp) -> bool:
+        """After a reply that is not neutral, no earlier quorum counts for any router."""
+        return self.is_neutral and quorum.sequence <= self.fenced_sequence
+
     def record_revocation(self, announced: Stamp) -> None:
         """Its silence so far says nothing about its return, so a job can then include it."""
         self.reset_election()
         self.confirmed, self.is_revoked = announced, True
         self.is_unresponsive, self._timeout_at_s = self.is_refusing, math.inf
+
+    def reset_fence(self) -> None:
+        """The next fence replaces an open one."""
+        self.generation_id = None
+        if isinstance(self.request, Fence):
+            self.request, self._send_at_s = None, -math.inf
 
     def record_restart(self) -> None:
         self.generation_id, self._refusal_count = None, 0
@@ -101,6 +114,7 @@ class RouterSession:
         is_resumption = isinstance(request, Fence) and request.resumed_boot_nonce is not None
         if isinstance(request, Plan) or is_resumption:
             self.installed, self.has_plan_in_flight, self.is_revoked = None, True, False
+            self.is_neutral = False
         timeout_at_s = stamp.time_s + self._response_timeout_s
         if self.is_revoked and not self.has_replied:
             timeout_at_s = min(timeout_at_s, stamp.time_s + RETURN_TIMEOUT_S)
