@@ -203,6 +203,16 @@ def test_only_a_silent_router_that_returns_gets_a_new_channel():
     assert not channels.take_returned_routers(set())
 
 
+def test_only_one_poll_awaits_the_return_of_a_disconnected_router():
+    channels = RouterChannels([1, 2], lambda _: Mock())
+    polls = {site: [Fence("id", 0, site, 0, request_id=each) for each in (1, 2)] for site in (1, 2)}
+    assert [channels.open_request(poll, {1}) for poll in polls[1]] == [True, False]
+    assert [channels.open_request(poll, {1}) for poll in 2 * polls[2]] == [True, True, False, False]
+    assert channels.open_request(Fence("id", 0, 1, 5), {1})
+    channels.close_request(polls[1][0])
+    assert channels.open_request(polls[1][1], {1})
+
+
 class FakeChannel:
     """Its calls wait until it is closed, unless it has a ``reply``."""
 

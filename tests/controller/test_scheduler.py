@@ -192,3 +192,30 @@ def test_failures_preempt_jobs_only_until_those_have_taken_as_long_as_a_solve():
     assert is_preempted == [True, True, True, False]
     assert (job.trigger, job.triggered_at_s) == ("telemetry", 300)
     assert scheduler.finish_job(job.run())
+
+
+def test_a_new_cycle_preempts_only_the_job_of_another_trigger():
+    scheduler = start_scheduler()
+    set_rates(scheduler, 27, 2, 299)
+    job = start_job(scheduler, 299)
+    assert not scheduler.delays_cycle(job)
+    set_rates(scheduler, 27, 2, 300)
+    assert scheduler.delays_cycle(job)
+    assert not scheduler.delays_cycle(replace(job, trigger="telemetry"))
+
+
+def test_a_router_that_stops_responding_preempts_a_job():
+    scheduler = start_scheduler()
+    set_rates(scheduler, 27, 2, 10)
+    job = start_job(scheduler, 10)
+    scheduler.set_unresponsive_routers(frozenset([0]), 11)
+    assert scheduler.is_preempted(job.inputs)
+
+
+@pytest.mark.parametrize(("rollout_s", "expected_s"), [(0.6, 0.0), (1.5, 0.5), (9.0, 2.0)])
+def test_only_a_slow_rollout_delays_the_next_replan(rollout_s, expected_s):
+    scheduler = start_scheduler()
+    scheduler.set_installing(True, 10 - rollout_s)
+    scheduler.set_installing(False, 10)
+    set_rates(scheduler, 27, 2, 10)
+    assert scheduler.get_start_time(10) == pytest.approx(10 + expected_s)

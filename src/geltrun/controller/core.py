@@ -179,6 +179,7 @@ class Controller:
             estimate = self._estimator.compute_estimate(cycle)
             if cycle > self._estimated_cycle:
                 self._log_estimate(estimate, now_s)
+                self._timer_at_s = now_s
             self._estimated_cycle = cycle
             self._scheduler.set_estimate(estimate, now_s)
 
@@ -242,7 +243,8 @@ class Controller:
             return None
         if not self.is_frozen and self.config.network.topology.has_routers:
             self._anticipate_returns(now_s)
-        job = self._scheduler.start_job(self._compute_available_share, now_s)
+        rollout = None if self._restoration.is_restored else self._rollout
+        job = self._scheduler.start_job(self._compute_available_share, now_s, rollout)
         if job:
             self._log_estimate(job.estimate, now_s)
             if self._election.end_revocation_delay():  # The job counts on the revocation.
@@ -308,11 +310,11 @@ class Controller:
             self._start_rollout(self._restoration.take_result(*origin, now_s), now_s)
 
     def _cancel_outdated_job(self, now_s: float) -> None:
-        """Cancel the running job if ``finish_planning`` would discard its result."""
+        """Cancel the running job if its result would be discarded, or replaced at once."""
         scheduler = self._scheduler
         if not (job := scheduler.running_job):
             return
-        if scheduler.is_preempted(job.inputs):
+        if scheduler.is_preempted(job.inputs) or scheduler.delays_cycle(job):
             scheduler.cancel_job(job, now_s)
             scheduler.repeat_request(job.trigger, job.triggered_at_s)
         elif self._restoration.is_job_superseded(job, scheduler.compute_capacity()):
@@ -499,7 +501,8 @@ class Controller:
         """A frozen slice renews them. Empty routers get them while there is no usable result."""
         link_state, last_routings = self._link_state.database.routing_state, self._last_routings
         kinds = {session.status and session.status.kind for session in self._sessions.values()}
-        needs_interim = ForwardingKind.EMPTY in kinds and now_s > self._result_expires_at_s
+        lacks_result = now_s > self._result_expires_at_s and not self.is_standby
+        needs_interim = ForwardingKind.EMPTY in kinds and lacks_result
         if self.is_frozen or needs_interim:
             last_routings.prepare_routings(link_state, self._excluded_routers)
         if self.is_frozen and self._reservation_table.resumptions:

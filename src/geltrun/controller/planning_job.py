@@ -10,19 +10,17 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from geltrun.controller.backup_policies import add_backup_policies
+from geltrun.controller.repair_gain import NO_LOSS, CurrentRoutings, PredictedLoss, predict_loss
 from geltrun.controller.reservations import admits_traffic
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
 from geltrun.model.events import Trigger
 from geltrun.model.ingress import find_routers_in_service
 from geltrun.model.link_state import LinkState
-from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.plan import NO_ALLOWANCE, Routing
 from geltrun.model.traffic import DemandEstimate
 from geltrun.solver.cancellation import Cancellation, SolveCancelledError, allow_cancellation
-from geltrun.te.installed_routings import InstalledRoutings
 from geltrun.te.planner import PlanningError, SliceRouting
-from geltrun.te.replan_gain import MIN_SERVED_FRACTION
 
 # A partial replan tries these fractions of the routers in turn, and then all of them.
 PARTIAL_FRACTIONS = (0.18, 0.4)
@@ -88,6 +86,7 @@ class PlanningJob:
     sites: list[int]
     partial: PartialReplan | None
     budgeted_network: Network | None  # None in the modes without allowances
+    current: CurrentRoutings | None = None
     cancellation: Cancellation = field(default_factory=Cancellation)  # the core requests it
 
     @property
@@ -121,15 +120,34 @@ class PlanningJob:
             for fraction in PARTIAL_FRACTIONS:
                 count = math.ceil(fraction * len(self.sites))
                 planner, solution = self._plan_around(dict(list(partial.routings.items())[count:]))
-                if self._predict_loss(solution.routings) <= partial.max_loss_fraction:
+                loss = self._predict_loss(solution.routings)
+                if not loss.underserved_count and loss.fraction[-1] <= partial.max_loss_fraction:
                     return planner, solution
+        if self.current and self._fits_share(self.current.routings):
+            return self._improve_routings(self.current)
         return self._plan_around({})
+
+    def _improve_routings(self, current: CurrentRoutings) -> tuple[RoutingPlanner, SliceRouting]:
+        loss = self._predict_loss(current.routings)
+        if loss.exceeds(NO_LOSS, current.min_gain_fraction):
+            planner, solution = self._plan_around({})
+            if loss.exceeds(self._predict_loss(solution.routings), current.min_gain_fraction):
+                return planner, solution
+        return self.planner, SliceRouting(dict(current.routings), {"is_kept": 1.0})
+
+    def _fits_share(self, routings: Mapping[int, Routing]) -> bool:
+        share = self._compute_unused_share(routings)
+        return bool((share >= -_SHARE_TOLERANCE * self.available_share).all())
+
+    def _compute_unused_share(self, routings: Mapping[int, Routing]) -> FloatArray:
+        share = self.available_share.copy()
+        for routing in routings.values():
+            share[routing.allowance.arc] -= routing.allowance.fraction
+        return share
 
     def _plan_around(self, kept: dict[int, Routing]) -> tuple[RoutingPlanner, SliceRouting]:
         """Plan the other routers inside the share that the ``kept`` routings leave."""
-        planner, share = copy.copy(self.planner), self.available_share.copy()
-        for routing in kept.values():
-            share[routing.allowance.arc] -= routing.allowance.fraction
+        planner, share = copy.copy(self.planner), self._compute_unused_share(kept)
         share[share < _SHARE_TOLERANCE * self.available_share] = 0.0
         routers = [router for router in self.sites if router not in kept]
         link_state = self.inputs.link_state
@@ -176,13 +194,6 @@ class PlanningJob:
             return Routing(routing.policies, NO_ALLOWANCE)
         return routing
 
-    def _predict_loss(self, routings: Mapping[int, Routing]) -> float:
-        """Return the lost fraction of the slice's traffic; 1 if any policy is underserved."""
-        installed = InstalledRoutings(routings, len(self.capacity_gbps))
-        rate_gbps = installed.select_rates(self.matrix_gbps)
+    def _predict_loss(self, routings: Mapping[int, Routing]) -> PredictedLoss:
         ceiling = self.budgeted_network.arc_ceilings.soft if self.budgeted_network else 1.0
-        budget_gbps = installed.compute_budget(ceiling * self.capacity_gbps)
-        loss_gbps = installed.predict_loss(rate_gbps, budget_gbps)
-        if np.any(rate_gbps - loss_gbps < MIN_SERVED_FRACTION * rate_gbps):
-            return 1.0
-        return float(loss_gbps.sum() / (rate_gbps.sum() + EPSILON_GBPS))
+        return predict_loss(routings, self.matrix_gbps, ceiling * self.capacity_gbps)

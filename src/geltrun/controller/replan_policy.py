@@ -60,6 +60,9 @@ class ReplanPolicy:
     def loss_fraction(self) -> float:
         return self._gain.loss_fraction
 
+    def has_new_link_state(self, now_s: float) -> bool:
+        return now_s < self.link_state_at_s + self._settings.cycle_s
+
     def record_estimate(self, estimate: DemandEstimate) -> None:
         self._noise_meter.record_rates(estimate.demands.rate_gbps)
 
@@ -68,7 +71,9 @@ class ReplanPolicy:
         self._job, self._gain = None, ReplanGain()
 
     def record_result(self, job: PlanningJob, routings: Mapping[int, Routing]) -> None:
-        last, capacity_gbps = self._planned.items(), self._ceiling * job.capacity_gbps
+        """Routings that ``job`` has kept as a whole were as good as new ones for its inputs."""
+        last = self._planned.items() if job.partial else ()
+        capacity_gbps = self._ceiling * job.capacity_gbps
         self._job, self._estimator = job, None
         self._planned = {
             router: PlannedRouting(routing, job.matrix_gbps[router].copy(), capacity_gbps)
@@ -94,7 +99,7 @@ class ReplanPolicy:
         is_noise = gain < NOISE_FRACTION * self._gain.planned_loss_fraction
         if is_noise and self._is_overloaded_and_busy(NOISE_INTERVAL_S, now_s):
             return math.inf
-        if self._has_new_link_state(now_s):
+        if self.has_new_link_state(now_s):
             cost_s = REPAIR_REPLAN_COST_S
         elif self._is_overloaded_and_busy(PACED_INTERVAL_S, now_s):
             cost_s = PACED_REPLAN_COST_S
@@ -109,7 +114,7 @@ class ReplanPolicy:
         """Return None if all routers need new plans."""
         gain = self._gain
         is_overloaded = gain.planned_loss_fraction > MAX_RESIDUAL_LOSS
-        if is_overloaded or not gain.ranked_routers or self._has_new_link_state(now_s):
+        if is_overloaded or not gain.ranked_routers or self.has_new_link_state(now_s):
             return None
         return PartialReplan(
             {router: self._planned[router].routing for router in gain.ranked_routers},
@@ -120,6 +125,3 @@ class ReplanPolicy:
         duration_s = PACED_PLAN_COUNT * interval_s * self._settings.reaction_scale
         is_overloaded = self._gain.planned_loss_fraction > MIN_PACED_LOSS
         return is_overloaded and now_s < self.start_times_s[0] + duration_s
-
-    def _has_new_link_state(self, now_s: float) -> bool:
-        return now_s < self.link_state_at_s + self._settings.cycle_s

@@ -26,6 +26,7 @@ MAX_WAIT_LOSS_S = 0.1
 # A solve for too little capacity takes this many times as long as another. While the earlier
 # routings are in force and lack their capacity, no solve starts for that long, up to the maximum.
 OVERLOAD_SOLVE_FACTOR, MAX_HOLD_S = 10.0, 6.0
+MAX_REGAINED_FRACTION = 0.02  # of the budget, during a solve; see ``is_superseded``
 
 
 class _Coverage(NamedTuple):
@@ -69,6 +70,11 @@ class Restoration:
         """When to call ``take_result``, unless a result has been recorded by then."""
         remaining_s = max(self._max_loss_s - self._loss_s, 0.0)
         return self._updated_at_s + remaining_s / self._gain if self._gain > 0 else math.inf
+
+    @property
+    def is_restored(self) -> bool:
+        """Whether no solve has replaced the earlier routings yet. They can be many cycles old."""
+        return self._restored_at_s > -math.inf
 
     def set_inputs(self, inputs: PlanningInputs, now_s: float) -> None:
         """Take those that a job would have now."""
@@ -129,7 +135,7 @@ class Restoration:
         earlier_gbps = self._get_restored_capacity()
         if earlier_gbps is not None and job.capacity_gbps is not None:
             regained_gbps = np.minimum(earlier_gbps, capacity_gbps) - job.capacity_gbps
-            if is_outage(float(regained_gbps.clip(min=0.0) @ self._arc_weight)):
+            if regained_gbps.clip(min=0.0) @ self._arc_weight > MAX_REGAINED_FRACTION:
                 return True
         coverage = self._build_coverage(job.inputs.link_state.down_links, routers)
         return is_outage(self._compute_gain(coverage))
@@ -137,7 +143,7 @@ class Restoration:
     def _get_restored_capacity(self) -> FloatArray | None:
         """Return what the earlier routings were planned for, if they are and may stay in force."""
         earlier = self._get_usable_result()
-        return earlier.capacity_gbps if earlier and self._restored_at_s > -math.inf else None
+        return earlier.capacity_gbps if earlier and self.is_restored else None
 
     def _get_usable_result(self) -> PlanningResult | None:
         inputs = self._inputs

@@ -50,7 +50,7 @@ class Rollout:
         self._reservation_table = reservation_table
         self._election = election
         self.result = result
-        self._planned_at_s = now_s
+        self.planned_at_s = now_s
         self._cycle = result.inputs.cycle
         self.cycle_start_s = settings.get_cycle_start(self._cycle)
         self._safe_at_s = settings.get_cycle_start(self._cycle + LEASE_CYCLES)
@@ -136,7 +136,7 @@ class Rollout:
             cycle=self._cycle,
             trigger=result.trigger,
             triggered_at_s=result.triggered_at_s,
-            planned_at_s=self._planned_at_s,
+            planned_at_s=self.planned_at_s,
             unacknowledged_sites=routers,
             diagnostics=result.diagnostics,
         )

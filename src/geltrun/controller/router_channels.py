@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Set
 
 import grpc
 
-from geltrun.model.messages import RouterReply, RouterRequest
+from geltrun.model.messages import RouterReply, RouterRequest, is_status_poll
 from geltrun.node.frames.channel import Channel
 from geltrun.protocols.rpc.clients import RouterClient
 
@@ -21,6 +21,22 @@ class RouterChannels:
         self.clients = {router: RouterClient(channel) for router, channel in self._channels.items()}
         self._disconnected_routers: Set[int] = set()
         self._silent_routers: set[int] = set()  # without a status since they were disconnected
+        self._open_requests: dict[int, set[RouterRequest]] = {each: set() for each in self.clients}
+
+    def open_request(self, request: RouterRequest, disconnected_routers: Set[int]) -> bool:
+        """Return False if it would only add load to an open call, which TCP already retries.
+
+        Each poll that awaits a router's return would then take a handshake and a whole status.
+        """
+        requests = self._open_requests[request.headend]
+        is_queued = is_status_poll(request) and request.headend in disconnected_routers
+        if request in requests or (is_queued and any(map(is_status_poll, requests))):
+            return False
+        requests.add(request)
+        return True
+
+    def close_request(self, request: RouterRequest) -> None:
+        self._open_requests[request.headend].remove(request)
 
     async def send_request(self, request: RouterRequest, timeout_s: float) -> RouterReply:
         """Repeat a call that ``replace_channel`` has cancelled. The core would wait 2 s or more."""

@@ -24,8 +24,10 @@ from geltrun.controller.planning_job import (
     RoutingPlanner,
 )
 from geltrun.controller.reachability import find_permitted_demands, find_reachable_pairs
+from geltrun.controller.repair_gain import CurrentRoutings
 from geltrun.controller.replan_policy import ReplanPolicy
 from geltrun.controller.reported_shares import ReportedShares
+from geltrun.controller.rollout import Rollout
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import TrafficClass
 from geltrun.model.deployment import ControllerConfig
@@ -38,7 +40,9 @@ from geltrun.model.traffic import MIN_READ_INTERVAL_S, DemandEstimate
 
 # How long a plan waits for a read that is due.
 TELEMETRY_WAIT_S = 1.0
-MAX_PAUSE_S = 2.0
+# Two phases take at most this long on routers that have enough CPU time. After a longer rollout,
+# the next one waits for as long as the excess, so that load cannot feed itself.
+PROMPT_ROLLOUT_S, MAX_PAUSE_S = 1.0, 2.0
 # In scenario seconds: how long both phases of a share transfer take over wide-area delays.
 SHARE_TRANSFER_S = 1.2
 # The plan for a drain waits for one transfer. It is then paced like a repair, and waits while loans
@@ -101,13 +105,14 @@ class PlanningScheduler:
         self._transfer_ends_at_s = self._idle_until_s = -math.inf
         self._drain_deadline_s = -math.inf  # of the pending plan, if it is only for a drain
         self._held_until_s = self._hold_deadline_s = -math.inf  # see ``wait_for_loans``
+        self._event_at_s = -math.inf  # of the last change of link state in a stable network
         self._moved_at_s = -math.inf  # until then, a withdrawn router needs its allowance
         self._steps_collected_at_s: float | None = None  # None without a step since the last job
         self._has_discarded_result = self._has_reservation_change = self._has_rolled_out = False
         self._installing_since_s: float | None = None
         self.solve_s = 0.0  # of the last job that was not cancelled
         self._preempted_s = 0.0  # the duration of the jobs since the last result that was kept
-        self._busy_s = 0.0  # of the last job's solve and rollout
+        self._rollout_s = 0.0  # for how long most routers have installed the last result
 
     @property
     def inputs(self) -> PlanningInputs:
@@ -160,6 +165,7 @@ class PlanningScheduler:
             return
         previous, scale = self._inputs.link_state, self._settings.reaction_scale
         was_stable = now_s >= self._policy.link_state_at_s + STABLE_DURATION_S * scale
+        self._event_at_s = now_s if was_stable else self._event_at_s
         is_first_failure = was_stable and not link_state.down_links <= previous.down_links
         is_paced = not (is_first_failure or link_state.has_other_drains(previous))
         self._policy.link_state_at_s = self._shares.follow_until_s = now_s
@@ -249,7 +255,6 @@ class PlanningScheduler:
 
     def record_solve_end(self, now_s: float) -> None:
         self.solve_s = now_s - self._policy.start_times_s[-1]
-        self._add_busy_time(self.solve_s, now_s)
 
     def defer_gain(self) -> None:
         """Let all changes until the next ``set_installing`` share one estimate of the gain."""
@@ -261,7 +266,8 @@ class PlanningScheduler:
         if is_installing and self._installing_since_s is None:
             self._installing_since_s = now_s
         elif not is_installing and self._installing_since_s is not None:
-            self._add_busy_time(now_s - self._installing_since_s, now_s)
+            self._rollout_s += now_s - self._installing_since_s
+            self._idle_until_s = now_s + min(self._rollout_s - PROMPT_ROLLOUT_S, MAX_PAUSE_S)
             self._installing_since_s = None
         if self._is_gain_outdated and self._change:
             self._record_change(self._change, now_s)
@@ -269,8 +275,12 @@ class PlanningScheduler:
             self._update_gain(now_s)
 
     def start_job(
-        self, compute_available_share: Callable[[frozenset[int], float], FloatArray], now_s: float
+        self,
+        compute_available_share: Callable[[frozenset[int], float], FloatArray],
+        now_s: float,
+        rollout: Rollout | None = None,
     ) -> PlanningJob | None:
+        """A repair may keep the routings of ``rollout``; see ``repair_gain``."""
         if self._estimate is None or now_s < self.get_start_time(now_s):
             return None
         self._charge_wait(now_s)
@@ -286,7 +296,7 @@ class PlanningScheduler:
         self._was_reachable, self._is_planned = self._is_reachable, self._is_reachable.copy()
         self._healing_routers = set()
         self._has_reservation_change = self._has_unconfirmed_failure = False
-        self._busy_s, self._is_gain_outdated = 0.0, False
+        self._rollout_s, self._is_gain_outdated = 0.0, False
         self._replan_at_s, self._planned_share = math.inf, self._shares.share
         self._policy.record_start(now_s)
         self._job = PlanningJob(
@@ -301,23 +311,33 @@ class PlanningScheduler:
             sorted(set(self._routers) - inputs.unresponsive_routers),
             partial,
             self._network if self._settings.mode is Mode.BUDGETED else None,
+            self._select_current_routings(rollout, now_s)
+            if trigger not in ("telemetry", "demand")
+            else None,
         )
         return self._job
 
     def is_preempted(self, job_inputs: PlanningInputs) -> bool:
-        """A failure preempts a job, unless preempted jobs have already taken as long as a solve.
+        """A failed link or router preempts a job, until such jobs have taken as long as a solve.
 
         So do new shares preempt an instance's first job. That may have been planned for the floor
         after a restart, and would replace the better plans that the routers have resumed.
         """
-        if self._has_discarded_result and self._preempted_s >= self.solve_s:
+        if not self._may_preempt():
             return False
-        if not self._inputs.link_state.down_links <= job_inputs.link_state.down_links:
+        inputs = self._inputs
+        has_failure = not inputs.link_state.down_links <= job_inputs.link_state.down_links
+        if has_failure or not inputs.unresponsive_routers <= job_inputs.unresponsive_routers:
             return True
         if self._has_rolled_out or not self._shares.granted_units:
             return False
         budget_gbps = float(self._shares.share @ self._capacity_gbps)
         return self._compute_added_budget() > MAX_FIRST_ADDED_BUDGET * budget_gbps
+
+    def delays_cycle(self, job: PlanningJob) -> bool:
+        """Return whether a new cycle's job is waiting, which can do the work of ``job`` too."""
+        is_waiting = self._inputs.cycle > job.cycle and job.trigger != "telemetry"
+        return is_waiting and self._may_preempt()
 
     def cancel_job(self, job: PlanningJob, now_s: float) -> None:
         """The next job can start before ``job`` has noticed."""
@@ -349,6 +369,34 @@ class PlanningScheduler:
             self.repeat_request(result.trigger, result.triggered_at_s)
         self._has_rolled_out |= not self._has_discarded_result
         return not self._has_discarded_result
+
+    def _may_preempt(self) -> bool:
+        return not self._has_discarded_result or self._preempted_s < self.solve_s
+
+    def _select_current_routings(
+        self, rollout: Rollout | None, now_s: float
+    ) -> CurrentRoutings | None:
+        """Return those of ``rollout``, if it is for this event and a job may keep them."""
+        inputs, settings, topology = self._inputs, self._settings, self._network.topology
+        is_repair = self._policy.has_new_link_state(now_s)
+        if not (is_repair and rollout and rollout.planned_at_s >= self._event_at_s):
+            return None
+        result, link_state = rollout.result, inputs.link_state
+        planned = result.inputs.link_state
+        was_in_service = planned.find_routers_in_service(topology)
+        is_moved = was_in_service != link_state.find_routers_in_service(topology)
+        if (
+            settings.mode is not Mode.BUDGETED
+            or result.matrix_gbps is None
+            or result.inputs.cycle != inputs.cycle
+            or result.routings.keys() != set(self._routers) - inputs.unresponsive_routers
+            or link_state.has_other_drains(planned)
+            or is_moved[self._routers].any()
+            or (self._is_reachable > self._find_reachable_pairs(planned)).any()
+        ):
+            return None
+        remaining_s = max(settings.interval_s - settings.get_offset(inputs.cycle, now_s), 0.0)
+        return CurrentRoutings(result.routings, REPAIR_COST_S / (remaining_s + MIN_READ_INTERVAL_S))
 
     def _compute_added_budget(self) -> float:
         """Return the Gbps by which the shares have grown since the last job started."""
@@ -436,11 +484,6 @@ class PlanningScheduler:
     def _has_unplanned_pairs(self) -> bool:
         """A reachable pair without a policy counts in no gain."""
         return bool(np.any(self._is_reachable & ~self._is_planned))
-
-    def _add_busy_time(self, duration_s: float, now_s: float) -> None:
-        """Pause for as long as the last solve and rollout took, so that load cannot feed itself."""
-        self._busy_s += duration_s
-        self._idle_until_s = now_s + min(self._busy_s, MAX_PAUSE_S)
 
     def _get_planned_inputs(self) -> PlanningInputs | None:
         """Return those of the last job, if its result is or will be rolled out."""

@@ -195,7 +195,6 @@ class ControllerRuntime:
         self._feed = feed
         self._announcer = announcer
         self._has_input = asyncio.Event()
-        self._requests_in_flight: set[RouterRequest] = set()
         self._last_read_cycle = self._last_plan_cycle = -1
 
     async def run(self, wait_for_restart: Callable[[], Awaitable[None]] = asyncio.Future) -> None:
@@ -224,9 +223,7 @@ class ControllerRuntime:
                 self._has_input.clear()
                 started_s = time.thread_time()
                 for request in self._core.advance(node_clock.read_time()):
-                    # TCP already retries an open call; a copy would only load a slow router.
-                    if request not in self._requests_in_flight:
-                        self._requests_in_flight.add(request)
+                    if self._routers.open_request(request, self._core.disconnected_routers):
                         tasks.create_task(self._send_request(request))
                 for router in self._routers.take_returned_routers(self._core.disconnected_routers):
                     watches[router].cancel()
@@ -353,7 +350,7 @@ class ControllerRuntime:
         except _CALL_ERRORS as error:
             _log_failure(f"request to router-{request.headend}", error)
         finally:
-            self._requests_in_flight.remove(request)
+            self._routers.close_request(request)
 
     async def _run_planning_job(self, job: PlanningJob) -> None:
         sys.setswitchinterval(SWITCH_INTERVAL_S)

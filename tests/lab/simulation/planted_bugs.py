@@ -204,6 +204,7 @@ def accept_quorum_from_before_a_fence(monkeypatch):
         return max(sequences, default=0)
 
     monkeypatch.setattr(Election, "_find_barrier", find_barrier_of_voters)
+    monkeypatch.setattr(Election, "_find_last_fence", find_barrier_of_voters)
 
 
 def omit_quorum(monkeypatch):
