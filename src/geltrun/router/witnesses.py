@@ -13,7 +13,8 @@ from geltrun.model.messages import INITIAL_SEQUENCE, LinkStateUpdate
 
 # The nearest neighbours are told of each write at once.
 WITNESS_COUNT = 2
-CONFIRMATION_TIMEOUT_S = 0.25  # If a reply is still held then, the others are asked too.
+# If a reply is still held then, two more are asked, and after as long again all of the others.
+CONFIRMATION_TIMEOUT_S = 0.25
 # Otherwise they are told after this long without a further write, so that they delay no rollout.
 # During a series of writes they are told once per interval. Hellos tell them too.
 NOTIFICATION_DELAY_S, NOTIFICATION_INTERVAL_S = 0.5, 3.0
@@ -37,7 +38,9 @@ class Witnesses:
         self.lost_sequence = self.heard_lost_sequence = 0
         self._witnessed_losses: set[tuple[int, int]] = set()  # neighbour and lost sequence
         self._heard_writes = defaultdict[int, deque[int]](lambda: deque(maxlen=MAX_HEARD_WRITES))
-        self._overdue_sequence = 0  # announced to all neighbours
+        self._overdue_sequence = 0  # announced to more neighbours
+        self._overdue_count: int | None = None  # of those; None for all
+        self._timeout_s = CONFIRMATION_TIMEOUT_S  # of the last held reply
         self._notified_sequence = 0  # sent to all neighbours, without asking for a confirmation
         self._notified_at_s, self._notify_at_s = -math.inf, math.inf
         self._notify_by_s = math.inf  # however many writes follow
@@ -52,6 +55,7 @@ class Witnesses:
     def hold_reply(self, send_reply: Callable[[], None], timeout_s: float, now_s: float) -> None:
         self.held_replies.append((self.sequence, send_reply))
         self._overdue_at_s = min(self._overdue_at_s, now_s + timeout_s)
+        self._timeout_s = timeout_s
         if self._notified_sequence != self.sequence:
             self._notify_by_s = min(self._notify_by_s, now_s + NOTIFICATION_INTERVAL_S)
             quiet_at_s = now_s + max(timeout_s, NOTIFICATION_DELAY_S)
@@ -59,12 +63,16 @@ class Witnesses:
             self._notify_at_s = min(ready_at_s, self._notify_by_s)
 
     def release_replies(self, neighbours: Sequence[int], now_s: float) -> None:
-        while self.held_replies and self._is_witnessed(self.held_replies[0][0], neighbours):
+        while self.can_release_reply(neighbours):
             self.held_replies.popleft()[1]()
         if not self.held_replies:
             self._overdue_at_s = math.inf
         elif now_s >= self._overdue_at_s:
-            self._overdue_at_s, self._overdue_sequence = math.inf, self.sequence
+            # A new write must not start over, or a series of them would never ask all.
+            is_first = self.held_replies[0][0] > self._overdue_sequence
+            self._overdue_count = 2 * WITNESS_COUNT if is_first else None
+            self._overdue_at_s = now_s + self._timeout_s if is_first else math.inf
+            self._overdue_sequence = self.sequence
         if now_s >= self._notify_at_s:
             self._notify_at_s = self._notify_by_s = math.inf
             self._notified_sequence, self._notified_at_s = self.sequence, now_s
@@ -106,13 +114,16 @@ class Witnesses:
         """Return the neighbours that are due an announcement or a confirmation."""
         receivers, self.receivers = self.receivers, set()
         is_overdue = self._overdue_sequence == self.sequence
-        for neighbour in neighbours if is_overdue else neighbours[:WITNESS_COUNT]:
+        for neighbour in neighbours[: self._overdue_count if is_overdue else WITNESS_COUNT]:
             if self._announced_sequences.get(neighbour) != self.sequence:
                 self._announced_sequences[neighbour] = self.sequence
                 receivers.add(neighbour)
         return receivers
 
-    def _is_witnessed(self, sequence: int, neighbours: Sequence[int]) -> bool:
+    def can_release_reply(self, neighbours: Sequence[int]) -> bool:
         """A router with fewer neighbours needs them all, so it never waits for a missing one."""
+        if not self.held_replies:
+            return False
+        sequence = self.held_replies[0][0]
         witness_count = sum(each >= sequence for each in self.confirmed_sequences.values())
         return witness_count >= min(WITNESS_COUNT, len(neighbours))
