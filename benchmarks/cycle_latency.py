@@ -5,6 +5,7 @@
 It imports nothing from geltrun, so it can measure any release since 0.5.0. It runs one cycle
 of 15 s of `backbone` in which the largest bundle fails, and then four without faults. In the two
 cycles of `machine`, every 30th router and one controller fail just before the second rollout.
+`late-machine` has that fault one cycle later, so that one run also has two cycles without faults.
 It reuses DIRECTORY's inputs. Nothing else may run on its cores.
 """
 
@@ -23,7 +24,8 @@ from typing import Any
 
 import numpy as np
 
-CYCLE_COUNTS = {"failure": 1, "steady": 4, "machine": 2}  # by run
+CYCLE_COUNTS = {"failure": 1, "steady": 4, "machine": 2, "late-machine": 3}  # by run
+DEFAULT_RUNS = "failure", "steady", "machine"
 CYCLE_S = 15
 FAILURE_OFFSET_S, MACHINE_OFFSET_S = 200, 295  # in scenario seconds, of 300
 MACHINE_COUNT = 30
@@ -54,12 +56,12 @@ def find_largest_bundle(scenario_directory: Path) -> list[int]:
     return list(max(bundles.values(), key=lambda bundle: sum(bundle.values())))
 
 
-def format_machine_failure(scenario_directory: Path) -> str:
+def format_machine_failure(scenario_directory: Path, cycle: int) -> str:
     with (scenario_directory / "sites.csv").open() as file:
         sites = [row["site"] for row in csv.DictReader(file)][::MACHINE_COUNT]
     faults = [f'kind = "router_power_loss"\nsite = "{site}"' for site in sites]
     faults.append('kind = "controller_kill"\nslice = 0')
-    period = f"start_cycle = 0\noffset_s = {MACHINE_OFFSET_S}\nend_cycle = 2"
+    period = f"start_cycle = {cycle}\noffset_s = {MACHINE_OFFSET_S}\nend_cycle = {cycle + 2}"
     return "".join(f"\n[[events]]\n{fault}\n{period}\n" for fault in faults)
 
 
@@ -71,8 +73,9 @@ def prepare_scenarios(executable: str, directory: Path, seed: int, preset: str) 
     shutil.copytree(steady, failure, dirs_exist_ok=True)
     text = (steady / "scenario.toml").read_text()
     text = text.replace("format_version = 1", "format_version = 3")
-    machine = shutil.copytree(steady, directory / "machine", dirs_exist_ok=True)
-    (machine / "scenario.toml").write_text(text + format_machine_failure(steady))
+    for cycle, name in enumerate(["machine", "late-machine"]):
+        machine = shutil.copytree(steady, directory / name, dirs_exist_ok=True)
+        (machine / "scenario.toml").write_text(text + format_machine_failure(steady, cycle))
     for link in find_largest_bundle(steady):
         text += f'\n[[events]]\nkind = "link_down"\nlink = {link}\n'
         text += f"start_cycle = 0\noffset_s = {FAILURE_OFFSET_S}\n"
@@ -129,7 +132,7 @@ def main() -> None:
     parser.add_argument("--executable", default=str(Path(sys.executable).with_name("geltrun")))
     parser.add_argument("--seed", type=int, default=7311)
     parser.add_argument("--preset", default="backbone")
-    parser.add_argument("--runs", nargs="+", choices=CYCLE_COUNTS, default=list(CYCLE_COUNTS))
+    parser.add_argument("--runs", nargs="+", choices=CYCLE_COUNTS, default=DEFAULT_RUNS)
     parser.add_argument("--prepare-only", action="store_true", help="only create the inputs")
     parser.add_argument("--cycles", type=int, help="default: by run")
     parser.add_argument("--cycle-seconds", type=float, default=CYCLE_S)
