@@ -31,13 +31,13 @@ from geltrun.storage.event_log import read_events
 RELEASES = "old", "new"
 # By name: the faults, and the index of its set of 10 cores, or None for all cores.
 BACKBONE_CLUSTERS = {
-    "32": ("router-outage:5 region-outage:13", None),
+    "32": ("router-outage:12 region-outage:11", None),
     "outage": ("region-outage:28", 0),
     "cut": ("region-cut:28", 1),
     "restart": ("full-restart:43", 2),
 }
 SET_CORE_COUNT = 10
-BACKBONE_CYCLE_S, FLEET_CYCLE_S = 15, 60
+FLEET_CYCLE_S = 60
 FLEET_RUN = "late-machine"
 FLEET_TIMEOUT_S = 420
 OWN_EXECUTABLE = str(Path(sys.executable).with_name("geltrun"))
@@ -62,13 +62,15 @@ def run_backbone_stage(
     """`index` is that of the round, and the name of `output` is a key of BACKBONE_CLUSTERS."""
     faults, core_set = BACKBONE_CLUSTERS[output.name]
     command = [sys.executable, "-m", "experiments.fault_costs", executable, options.seed + index]
-    command += [output, "--stage", stage, "--cycle-seconds", BACKBONE_CYCLE_S]
+    command += [output, "--stage", stage]
     command += ["--fixture-directory", options.directory / f"backbone-{index}"]
     command += ["--faults", *faults.split(), *["region-cut"] * (stage == "prepare")]
+    # Each event follows a cycle's start, so that its CPU time excludes that cycle's.
     if core_set is None:
-        command += ["--warm-up-seconds", 12, "--start-delay", 10, "--first-port", 14000]
+        command += ["--cycle-seconds", 12, "--warm-up-seconds", 13, "--start-delay", 10]
+        command += ["--first-port", 14000]
     else:
-        command += ["--warm-up-seconds", 17, "--start-delay", 15]
+        command += ["--cycle-seconds", 15, "--warm-up-seconds", 17, "--start-delay", 15]
         command += ["--first-port", 11000 + 1000 * core_set]
         cores = sorted(os.sched_getaffinity(0))[SET_CORE_COUNT * core_set :][:SET_CORE_COUNT]
         command[:0] = ["taskset", "-c", ",".join(map(str, cores))] * (stage == "run")
