@@ -14,10 +14,15 @@ import pytest
 
 from geltrun.controller import pause_detection
 from geltrun.model import events
+from geltrun.model.messages import Generation, LinkStateUpdate
+from geltrun.model.settings import ClusterSettings
 from geltrun.router import driver_readings
+from geltrun.router.core import Router
 from geltrun.router.runtime import RouterRuntime
+from geltrun.router.witnesses import SAVE_DELAY_S
 from geltrun.storage.event_log import read_events
 from tests.router.loopback_cluster import LoopbackCluster, run_in_event_loop
+from tests.router.test_core import CONFIG, FENCE, INITIAL_RECORD
 
 
 @run_in_event_loop
@@ -178,3 +183,28 @@ def test_a_starting_router_logs_a_delay_but_no_clock_step(monkeypatch, step_s, e
     )
     RouterRuntime._log_delay(runtime, 100.0, 105.0)
     assert [each.time_s - each.due_at_s for each in runtime._log] == expected_delays_s
+
+
+def test_only_a_write_that_adds_more_than_a_neighbours_sequence_is_logged():
+    def save_record(pending):
+        log.clear()
+        router.finish_write(pending, True, 5.0)
+        return events.RecordSaved(5.0) in log
+
+    def hear_sequence(sequence, now_s):
+        router.synchronizer.witnesses.record_update(1, LinkStateUpdate(record_sequence=sequence))
+        assert router.begin_unsolicited_write() is None
+        router.advance(now_s)
+
+    log = []
+    router = Router(CONFIG, ClusterSettings(), INITIAL_RECORD, log.append, 0.0, 1, True)
+    pending = router.begin_request(FENCE, 0.0)
+    assert save_record(pending)
+    router.finish_request(pending, True, 0.0)
+    hear_sequence(7, SAVE_DELAY_S)
+    pending = router.begin_unsolicited_write()
+    assert not save_record(pending)
+    assert pending.next_record.witnessed_sequences == {1: 7}
+    hear_sequence(8, 2 * SAVE_DELAY_S)
+    router.receive_advertisements([Generation(CONFIG.slice_index, 9, 60.0)], 2 * SAVE_DELAY_S)
+    assert save_record(router.begin_unsolicited_write())

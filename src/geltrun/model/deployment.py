@@ -146,7 +146,7 @@ class RouterConfig:
         """``site`` is its name in the stored format."""
         return self.site
 
-    @property
+    @cached_property
     def slice_index(self) -> int:
         return int(self.network.router_slice[self.site])
 

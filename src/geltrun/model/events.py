@@ -43,7 +43,10 @@ class StoreOpened(Event, frozen=True):
 
 
 class RecordSaved(Event, frozen=True):
-    """A router's store reported a write as durable. Each acceptance must follow one."""
+    """A router's store reported a write as durable. Each acceptance must follow one.
+
+    A write that adds only the sequences of neighbours is not logged.
+    """
 
 
 class Heartbeat(Event, frozen=True):

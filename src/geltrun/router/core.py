@@ -41,6 +41,8 @@ class PendingWrite:
     request: RouterRequest | None
     next_record: RouterRecord
     record: bytes
+    # It differs from the last write only in the neighbours' sequences, which no event depends on.
+    is_witness_only: bool = False
 
 
 def build_initial_record(config: RouterConfig) -> bytes:
@@ -49,6 +51,8 @@ def build_initial_record(config: RouterConfig) -> bytes:
 
 
 class Router(ControlState):
+    _written_record: RouterRecord | None = None  # of this process's last write, if it succeeded
+
     def begin_unsolicited_write(self) -> PendingWrite | None:
         """Return a write that no request waits for, if one is due."""
         if self.synchronizer.is_starting and self._recovery.state is not StoreState.VERIFIED:
@@ -64,7 +68,8 @@ class Router(ControlState):
 
     def finish_write(self, pending: PendingWrite, is_durable: bool, now_s: float) -> None:
         """Call this after every write, and then ``finish_request`` if it has a request."""
-        if is_durable:
+        self._written_record = pending.next_record if is_durable else None
+        if is_durable and not pending.is_witness_only:
             self._log(events.RecordSaved(now_s))
         self._recovery.record_write_result(pending.next_record, is_durable, now_s)
         self._intent.finish_save(pending.next_record.intent, is_durable, now_s)
@@ -146,7 +151,11 @@ class Router(ControlState):
                 frozen_shares[each] for each in self.synchronizer.bundles if each in frozen_shares
             ),
         )
-        return PendingWrite(request, record, encode_value(record))
+        is_witness_only = False
+        if request is None and (written := self._written_record):
+            sequences = {"witnessed_sequences": written.witnessed_sequences}
+            is_witness_only = vars(record) | sequences == vars(written)
+        return PendingWrite(request, record, encode_value(record), is_witness_only)
 
     def _apply_request(self, request: RouterRequest) -> RouterRecord:
         """Return the record after ``request``: the current object if it changes nothing."""

@@ -173,8 +173,8 @@ class IntentReplica:
             return config
         selections = self._database.intent.selections or self._first_selections
         selection = dict(enumerate(selections)).get(config.slice_index, self.loaded)
-        previous = [self._selected, *self._selections]
-        if not (is_isolated or _is_within_one_step(previous, [selection, *selections])):
+        previous, current = [self._selected, *self._selections], [selection, *selections]
+        if not (is_isolated or previous == current or _is_within_one_step(previous, current)):
             self._start_settling(config, selection, is_starting, now_s)
         self._selections = selections
         if self._superseded and self._superseded.deployment_id in selection.deployment_ids:
@@ -237,6 +237,8 @@ class IntentReplica:
             self._save_at_s = now_s + RETRY_DELAY_S
 
     def get_next_deadline(self, now_s: float) -> float:
+        if max(self._load_at_s, self._save_at_s, self.settle_at_s) <= now_s:
+            return math.inf
         times_s = self._load_at_s, self._save_at_s, self._switch_at_s, self.settle_at_s
         return min((each for each in times_s if each > now_s), default=math.inf)
 

@@ -254,12 +254,11 @@ class Recovery:
 
     def get_next_deadline(self, now_s: float) -> float:
         """Return when the quarantine ends, or a deferred one can begin."""
-        record, settings = self.record, self._settings
-        next_cycle_s = settings.get_cycle_start(settings.get_cycle(now_s) + 1)
-        return min(
-            record.admits_at_s if self.is_quarantined(now_s) else math.inf,
-            next_cycle_s if record.admits_at_s < record.deferred_until_s else math.inf,
-        )
+        admits_at_s, settings = self.record.admits_at_s, self._settings
+        deadline_s = admits_at_s if now_s < admits_at_s else math.inf
+        if admits_at_s < self.record.deferred_until_s:
+            return min(deadline_s, settings.get_cycle_start(settings.get_cycle(now_s) + 1))
+        return deadline_s
 
     def begin_write(
         self, record: RouterRecord, witnessed_sequence: int, now_s: float

@@ -343,9 +343,10 @@ class RouterRuntime:
                 logger.error("%s", error)
                 is_durable = False
             self._is_log_synced.clear()
-            self._sequencer.finish_write(is_durable, self._read_clock())
+            needs_sync = self._sequencer.finish_write(is_durable, self._read_clock())
             self._publish_changes(self._read_clock())
-            await worker.run(self._log.sync)
+            if needs_sync:
+                await worker.run(self._log.sync)
             self._is_log_synced.set()
 
     async def _run_timers(self) -> None:
@@ -572,7 +573,9 @@ class RouterRuntime:
         if output.pushes_status:
             self._status_changed.set()
             self._status_changed = asyncio.Event()
-        self._timer.limit_deadline(self._get_next_deadline())
+        # A later deadline spares a wake-up, as once the witnesses have confirmed a write.
+        if -math.inf < self._timer.deadline_s != (deadline_s := self._get_next_deadline()):
+            self._timer.set_deadline(deadline_s)
 
     def _follow_status(self, status: RouterStatus, now_s: float) -> None:
         self._status = status

@@ -55,7 +55,7 @@ class QueueFullError(RunError):
     """The router did not accept a request. The caller may retry."""
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class Output:
     record: bytes | None  # to save; the adapter then calls ``finish_write``
     status: RouterStatus | None  # if it has changed
@@ -212,13 +212,15 @@ class Sequencer:
         if self.share_agent:
             self.share_agent.record_short_reading(reading.rate_gbps, now_s)
 
-    def finish_write(self, is_durable: bool, now_s: float) -> None:
+    def finish_write(self, is_durable: bool, now_s: float) -> bool:
+        """Return whether the adapter must sync the event log after the next ``advance``."""
         assert self._write, "advance has returned a record"
         (pending, send_reply), self._write = self._write, None
         self._router.finish_write(pending, is_durable, now_s)
         if send_reply:
             reply = self._router.finish_request(pending, is_durable, now_s)
             self._hold_reply(reply, send_reply, now_s)
+        return not pending.is_witness_only
 
     def advance(self, now_s: float, defers_shares: bool = False) -> Output:
         """With ``defers_shares``, only what safety needs is done for the shares."""

@@ -25,6 +25,7 @@ import time
 import zlib
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from operator import attrgetter
 from pathlib import Path
 
@@ -73,7 +74,7 @@ _SUMMARY_START = struct.pack("<II", 0x184D2A50, _SUMMARY.size)  # RFC 8878, sect
 _KINDS = tuple(ForwardingKind)
 KEYFRAME_INTERVAL = 64
 HEARTBEAT_INTERVAL_S = 5.0
-# In compressed cycles. Each heartbeat costs an fsync and three wake-ups.
+# In compressed cycles. Each heartbeat costs an fsync and two threads' wake-ups.
 MIN_HEARTBEATS_PER_CYCLE = 5
 MIN_HEARTBEAT_INTERVAL_S = 1.0
 # A reader maps the file once per batch. An open mapping per log would take a descriptor each.
@@ -160,14 +161,15 @@ class EventLogWriter:
     async def log_heartbeats(self, settings: ClusterSettings) -> None:
         """Bound the time whose records a power loss can drop to about one interval."""
         interval_s = min(HEARTBEAT_INTERVAL_S, settings.cycle_s / MIN_HEARTBEATS_PER_CYCLE)
-        pending_sync: asyncio.Future[None] | None = None
+        # Unlike ``run_in_executor``, its futures do not wake the event loop when they end.
+        executor, pending_sync = ThreadPoolExecutor(1, "log-sync"), None
         while True:
             await asyncio.sleep(max(interval_s, MIN_HEARTBEAT_INTERVAL_S))
             if self._clock_offset_s is not None:
                 self.append(Heartbeat(time.monotonic() + self._clock_offset_s))
                 # Heartbeats continue while the disk stalls: without them the node looks paused.
                 if pending_sync is None or pending_sync.done():
-                    pending_sync = asyncio.get_running_loop().run_in_executor(None, self.sync)
+                    pending_sync = executor.submit(self.sync)
 
     def sync(self) -> None:
         """Make the appended events durable. Another thread may append meanwhile."""
