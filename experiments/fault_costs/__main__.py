@@ -63,6 +63,17 @@ def parse_options() -> argparse.Namespace:
         "--recovery-seconds", type=int, default=190, help="the longest wait after a fault has ended"
     )
     parser.add_argument("--preset", default="backbone", help="such as backbone or fleet")
+    parser.add_argument(
+        "--generate-options",
+        default="",
+        help="more options of `geltrun generate`, for a new fixture",
+    )
+    parser.add_argument(
+        "--save-delay", type=float, default=0, help="seconds added to each save of a store"
+    )
+    parser.add_argument(
+        "--busy-processes", type=int, default=0, help="busy loops on the cluster's cores"
+    )
     parser.add_argument("--shares", choices=["dynamic", "static"], default="dynamic")
     parser.add_argument(
         "--standbys", action="store_true", help="add one standby controller per slice"

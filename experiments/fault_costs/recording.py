@@ -5,6 +5,7 @@ import json
 import os
 import struct
 import subprocess
+import sys
 import time
 import zlib
 from contextlib import suppress
@@ -257,12 +258,16 @@ def run_cluster(options, schedule: dict, addresses: dict[str, str]) -> None:
         "FAULT_COSTS_COUNTERS": str(counters_path),
         "FAULT_COSTS_SPANS": str(options.output_directory / "spans"),
     }
+    if options.save_delay:
+        environment["FAULT_COSTS_SAVE_DELAY_S"] = str(options.save_delay)
     if options.record_jobs:
         (options.output_directory / "jobs").mkdir()
         environment["FAULT_COSTS_JOBS"] = str(options.output_directory / "jobs")
     if options.profile:
         (options.output_directory / "profile").mkdir()
         environment["FAULT_COSTS_PROFILE"] = str(options.output_directory / "profile")
+    busy_command = [sys.executable, "-c", "while True: pass"]
+    busy_processes = [subprocess.Popen(busy_command) for _ in range(options.busy_processes)]
     try:
         for host in sorted({address.split(":")[0] for address in addresses.values()}):
             with (options.output_directory / f"supervisor-{host}.log").open("w") as log_file:
@@ -273,7 +278,7 @@ def run_cluster(options, schedule: dict, addresses: dict[str, str]) -> None:
         with (options.output_directory / "record.jsonl").open("w") as record_file:
             asyncio.run(record_cluster(options, schedule, addresses, record_file))
     finally:
-        for supervisor in supervisors:
-            supervisor.terminate()
-        for supervisor in supervisors:
-            supervisor.wait()
+        for process in supervisors + busy_processes:
+            process.terminate()
+        for process in supervisors + busy_processes:
+            process.wait()

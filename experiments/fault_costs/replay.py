@@ -45,6 +45,7 @@ def list_outages(
             end_s = (
                 event.get("end_cycle", event["start_cycle"]) * schedule["cycle_s"]
                 + event["offset_s"]
+                + event.get("duration_s", 0)
             )
             if event["kind"] != "router_pause":
                 starts_s = [

@@ -27,10 +27,12 @@ RECOVERY_WAITS_S = {
     "region-cut": 70,
     "region-and-controller": 25,
     "link-flap": 24,
+    "router-flap": 60,
     "full-restart": 180,
     "rolling-restart": 50,
     "idle": 60,
 }
+FLAPPING_ROUTER_COUNT, FLAP_PERIOD_S, FLAP_DOWN_S = 4, 6, 3
 LEASE_STATES = ["unspecified", "plan", "repair", "bridge", "safe", "empty"]
 MAX_RELAY_PEER_COUNT = 96
 
@@ -168,9 +170,8 @@ def build_fixture(options) -> None:
         options.fixture_directory / name for name in ("generated", "deployment", "simulation")
     )
     if not generated.exists():
-        run_geltrun(
-            options, "generate", options.preset, generated, "--seed", options.seed, "--hold-peak"
-        )
+        arguments = ["--seed", options.seed, "--hold-peak", *options.generate_options.split()]
+        run_geltrun(options, "generate", options.preset, generated, *arguments)
     if not deployment.exists():
         run_geltrun(options, "provision", generated, deployment)
     if not (simulation / "slices.csv").exists():
@@ -257,6 +258,16 @@ def build_schedule(options, network: Network) -> dict:
             for index, up_s in enumerate((3, 3, wait_s), 1):
                 names = f"{name}: down {index}", f"{name}: up {index}"
                 add_link_outage(names, [bundle], all_sites, up_s)
+        elif name == "router-flap":  # The optimum of both phases is that of the whole network.
+            sites = [network.relay, *network.machine[: FLAPPING_ROUTER_COUNT - 1]]
+            for index, site in enumerate(sites):
+                for start_s in range(index, cycle_s - FLAP_DOWN_S, FLAP_PERIOD_S):
+                    target = {network.router_key: network.site_names[site]}
+                    add_event(
+                        "router_power_loss", now_s + start_s, duration_s=FLAP_DOWN_S, **target
+                    )
+            add_phase(f"{name}: flapping", cycle_s, sites)
+            add_phase(f"{name}: stable", wait_s, sites)
         elif name == "full-restart":
             for site in all_sites:
                 add_router_event("router_restart", now_s, site)

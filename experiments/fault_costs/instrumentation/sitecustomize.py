@@ -4,6 +4,7 @@ Python imports this module in each process of a cluster, because PYTHONPATH name
 FAULT_COSTS_COUNTERS names a file of int64 counters [process ID % SLOT_COUNT, kind].
 FAULT_COSTS_SPANS names a file that gets a line for each call of TIMED_METHODS: its kind, the
 process ID, its start, and its wall and CPU seconds.
+FAULT_COSTS_SAVE_DELAY_S delays each save of a store, as a slow disk would.
 If FAULT_COSTS_PROFILE names a directory, each forked node appends its samples to a file there.
 If FAULT_COSTS_JOBS names a directory, each solver appends its pickled jobs to a file there.
 """
@@ -83,10 +84,13 @@ class TimingLoader(importlib.machinery.SourceFileLoader):
         owner = getattr(module, class_name, None)
         if not (method := getattr(owner, method_name, None)):
             return
+        delay_s = float(os.environ.get("FAULT_COSTS_SAVE_DELAY_S", 0)) * (kind == "save")
 
         @functools.wraps(method)
         def time_call(*arguments, **keywords):
             start_s, start_cpu_s = time.time(), time.thread_time()
+            if delay_s:
+                time.sleep(delay_s)
             result = method(*arguments, **keywords)
             wall_s, cpu_s = time.time() - start_s, time.thread_time() - start_cpu_s
             with open(os.environ["FAULT_COSTS_SPANS"], "a") as file:  # noqa: PTH123
