@@ -14,9 +14,10 @@ SHORT_CYCLES = "--cycle-seconds 15 --warm-up-seconds 17 --start-delay 15"
 LONG_CYCLES = "--cycle-seconds 30 --warm-up-seconds 32 --start-delay 30 --poll-interval 10"
 HARD_CASES = {
     "double-load": f"{SHORT_CYCLES} --generate-options '--load 2' --faults region-outage:28",
-    "300-routers": f"{LONG_CYCLES} --generate-options '--routers 300' --faults region-outage:58",
-    "300-routers-double-load": f"{LONG_CYCLES} --generate-options '--routers 300 --load 2'"
-    " --faults idle:28",
+    "300-routers": f"{LONG_CYCLES} --preset fleet --generate-options '--routers 300'"
+    " --faults region-outage:58",
+    "300-routers-double-load": f"{LONG_CYCLES} --preset fleet"
+    " --generate-options '--routers 300 --load 2' --faults idle:28",
     "1000-routers": "--preset fleet --cycle-seconds 60 --warm-up-seconds 60 --start-delay 90"
     " --poll-interval 30 --faults idle:60",
     "flapping-routers": f"{SHORT_CYCLES} --faults router-flap:1 router-flap:27",
