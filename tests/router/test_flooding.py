@@ -7,7 +7,7 @@ import pytest
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord, Version
 from geltrun.model.link_state import MAX_SEQUENCE, LinkStateDatabase
-from geltrun.model.messages import Generation, LinkAdvertisement, ShareRecord
+from geltrun.model.messages import Generation, GrantReset, LinkAdvertisement, ShareRecord
 from geltrun.router.flooding import (
     BACKOFF_DOUBLING_COUNT,
     MAX_MERGE_INTERVAL_S,
@@ -16,6 +16,7 @@ from geltrun.router.flooding import (
     QUIET_TIME_S,
     REPAIR_DELAY_S,
     ROOT_INTERVAL_COUNT,
+    SERIES_REPAIR_FACTOR,
     Flooder,
     find_tree_neighbours,
 )
@@ -260,3 +261,40 @@ def test_only_the_heal_of_the_last_down_link_is_merged_at_once():
     assert not flooder.take_batch(100.0)
     flooder.receive_advertisements(0, [LinkAdvertisement(3, 2, ())], 100.0)
     assert len(flooder.take_batch(100.0)) == 2
+
+
+@pytest.mark.parametrize(("held_index", "due_index"), [(0, 1), (1, 0)])
+def test_a_neighbours_update_postpones_a_repair_only_to_what_it_lacks(held_index, due_index):
+    flooder, _ = build_flooder(MESH, 4)
+    times_s, entries = (0.0, 0.1), (Generation(0, 1), Generation(1, 1))
+    for now_s, entry in zip(times_s, entries, strict=True):
+        flooder.receive_advertisements(0, [entry], now_s)
+        take_updates(flooder, now_s)
+    flooder.receive_advertisements(1, [entries[held_index]], 0.2)
+    due_at_s = times_s[due_index] + 2 * REPAIR_DELAY_S
+    assert 1 not in take_updates(flooder, due_at_s - 0.01)
+    assert take_updates(flooder, due_at_s)[1] == [entries[due_index]]
+
+
+@pytest.mark.parametrize("site", [1, 4])
+def test_no_advertisement_of_a_series_waits_longer_than_two_repair_delays(site):
+    (flooder, _), delays_s, update_count = build_flooder(MESH, site), [], 0
+    for tick in range(400):
+        if tick % 3 == 0:
+            flooder.receive_advertisements(0, [GrantReset(tick % 2, tick / 100)], tick / 100)
+            delays_s.append(math.inf)
+        if 2 in take_updates(flooder, tick / 100):
+            update_count += 1
+            delays_s = [min(each, tick / 100 - 0.03 * i) for i, each in enumerate(delays_s)]
+    assert max(delays_s[:100]) <= 2 * REPAIR_DELAY_S + 0.011
+    assert update_count <= 4 / (SERIES_REPAIR_FACTOR * REPAIR_DELAY_S) + 1
+
+
+def test_only_the_first_of_a_series_of_failures_is_sent_to_all_neighbours_at_once():
+    (flooder, _), broadcast_count = build_flooder(MESH, 4), 0
+    for index, now_s in enumerate([0.0, 0.3, 0.6, 0.9, 2.0]):
+        for neighbour in range(4):
+            flooder.take_backlog(neighbour)
+        flooder.receive_advertisements(0, [LinkAdvertisement(0, index + 1, (0,))], now_s)
+        broadcast_count += len(take_updates(flooder, now_s)) == 3
+    assert broadcast_count == 2

@@ -8,6 +8,7 @@ are timed. Only the timing differs, as in RFC 9667:
   root, which sends them down in batches. Each batch then costs one message per router.
 - Other neighbours get an update with their next hello, or after a *repair delay*. That covers a
   stopped router of the tree. The end with the higher index waits twice as long, and rarely sends.
+  In a series the other end waits longer too, but never as long as that one.
 - All neighbours get an isolated failure at once. So does the other end of a link that has healed.
 - A copy of grants is the one exception to causal order: it is large, and only its requester reads
   it. So it stays in a backlog until that neighbour is one of the tree, and others overtake it.
@@ -46,6 +47,7 @@ MAX_SEND_INTERVAL_S = 0.025
 ROOT_INTERVAL_COUNT = 4  # of those, between the root's batches
 MAX_MERGE_INTERVAL_S = 0.2
 REPAIR_DELAY_S = 0.2
+SERIES_REPAIR_FACTOR = 1.5  # of a repair that follows another; below the other end's factor of 2
 DEFERRED_REPAIR_DELAY_S = 4.0  # usually a hello comes first; also the longest wait for a merge
 QUIET_TIME_S = 0.1
 MAX_DEFERRAL_S = 0.6
@@ -131,7 +133,10 @@ class Flooder:
         self._quiet_at_s = self._deferred_until_s = math.inf
         self._heal_end_s = math.inf  # of the wait for the other ends of a batch's heals
         self._send_at_s: dict[int, float] = {}  # by neighbour, apart from the tree
-        self._broadcast_at_s = self._sent_at_s = -math.inf
+        # By neighbour: the time of each short repair since its last update, with the keys then due.
+        self._repairs: dict[int, list[tuple[float, set[Hashable]]]] = {}
+        self._repaired_at_s: dict[int, float] = {}  # by neighbour: the last repair
+        self._failure_at_s = self._sent_at_s = -math.inf
         self._tree: tuple[frozenset[int], TreeNeighbours] | None = None  # with its down links
 
     def set_neighbours(self, neighbours: Iterable[int]) -> None:
@@ -148,7 +153,7 @@ class Flooder:
         backlog = self._backlogs.get(neighbour, {})
         if is_synchronization:
             backlog |= {entry.key: entry for entry in self._list_repeated_advertisements()}
-        self._send_at_s.pop(neighbour, None)
+        self._cancel_repair(neighbour)
         if not self._has_backlog(neighbour):
             return []
         keys = [key for key in self._copy_keys if key in backlog]
@@ -186,7 +191,9 @@ class Flooder:
             self._send_priority = max(self._send_priority, priority)
             self._schedule_merge(priority, now_s)
         if not self._has_backlog(sender):
-            self._send_at_s.pop(sender, None)
+            self._cancel_repair(sender)
+        elif sender in self._repairs:
+            self._postpone_repair(sender, now_s)
         if sender in self.unheard_neighbours:
             self.unheard_neighbours.remove(sender)
             self._send_at_s[sender] = -math.inf
@@ -271,32 +278,61 @@ class Flooder:
         """Return the neighbours that are due an update."""
         has_stepped_back, self._sent_at_s = now_s < self._sent_at_s, now_s
         if has_stepped_back:
-            self._send_at_s = dict.fromkeys(self._send_at_s, now_s)
+            self._send_at_s, self._repairs = dict.fromkeys(self._send_at_s, now_s), {}
         elif now_s < self.get_send_deadline():
             return ()
         priority, self._send_priority = self._send_priority, Priority.NONE
         has_echo, self._has_echo = self._has_echo, False
-        is_quiet = abs(now_s - self._broadcast_at_s) > 2 * self._get_factor() * REPAIR_DELAY_S
+        is_quiet = abs(now_s - self._failure_at_s) > 2 * self._get_factor() * REPAIR_DELAY_S
+        if priority >= Priority.FAILURE:
+            self._failure_at_s = now_s
         if priority is Priority.URGENT or (priority is Priority.FAILURE and is_quiet):
-            self._broadcast_at_s, self._send_at_s = now_s, {}
+            self._send_at_s, self._repairs = {}, {}
             self._parent_priority, self._are_children_due = Priority.NONE, False
             self._informants.clear()
             if priority is Priority.URGENT:
                 return list(self._backlogs)  # An empty update still answers a probe.
             return self._select_receivers(self._backlogs)
         receivers = self._take_tree_receivers(priority, now_s)
-        receivers.update(neighbour for neighbour, at_s in self._send_at_s.items() if at_s <= now_s)
+        due = [neighbour for neighbour, at_s in self._send_at_s.items() if at_s <= now_s]
+        self._repaired_at_s |= dict.fromkeys(due, now_s)
+        receivers.update(due)
         for neighbour in receivers:
-            self._send_at_s.pop(neighbour, None)
+            self._cancel_repair(neighbour)
         if priority:
             for neighbour in self._select_receivers(self._backlogs.keys() - receivers):
                 is_deferred = priority <= Priority.DEFERRED
                 if (has_echo or self.collects_echoes) and not self._reaches(neighbour):
                     is_deferred = self.collects_echoes
-                delay_s = DEFERRED_REPAIR_DELAY_S if is_deferred else REPAIR_DELAY_S
-                at_s = now_s + self._get_factor() * delay_s * (1 + (neighbour < self._router))
-                self._send_at_s[neighbour] = min(self._send_at_s.get(neighbour, at_s), at_s)
+                self._schedule_repair(neighbour, is_deferred, now_s)
         return self._select_receivers(receivers)
+
+    def _schedule_repair(self, neighbour: int, is_deferred: bool, now_s: float) -> None:
+        delay_s = self._get_factor() * (DEFERRED_REPAIR_DELAY_S if is_deferred else REPAIR_DELAY_S)
+        if neighbour < self._router:
+            delay_s *= 2
+        elif not is_deferred and now_s < self._repaired_at_s.get(neighbour, -math.inf) + delay_s:
+            delay_s *= SERIES_REPAIR_FACTOR
+        at_s = now_s + delay_s
+        self._send_at_s[neighbour] = min(self._send_at_s.get(neighbour, at_s), at_s)
+        if not is_deferred:
+            keys = self._backlogs[neighbour].keys() - self._copy_keys.keys()
+            self._repairs.setdefault(neighbour, []).append((at_s, keys))
+
+    def _postpone_repair(self, neighbour: int, now_s: float) -> None:
+        """Its update may have had all that was due first. Each remaining key keeps its time."""
+        repairs, keys = self._repairs[neighbour], self._backlogs[neighbour].keys()
+        is_next = self._send_at_s.get(neighbour) == min(at_s for at_s, _ in repairs)
+        repairs[:] = [each for each in repairs if not keys.isdisjoint(each[1])]
+        if is_next:
+            deferred_at_s = now_s + self._get_factor() * DEFERRED_REPAIR_DELAY_S
+            self._send_at_s[neighbour] = min((at_s for at_s, _ in repairs), default=deferred_at_s)
+        if not repairs:
+            del self._repairs[neighbour]
+
+    def _cancel_repair(self, neighbour: int) -> None:
+        self._send_at_s.pop(neighbour, None)
+        self._repairs.pop(neighbour, None)
 
     def _take_tree_receivers(self, priority: Priority, now_s: float) -> set[int]:
         informants, self._informants = self._informants, set()
