@@ -137,6 +137,7 @@
 - [An earlier command reversed a later one](earlier-command-reverses-later-one.md)
 - [A controller's log that was copied early shows a kill](early-copy-shows-controller-kill.md)
 - [Two wrong clocks at a staggered first start split the network](early-wrong-clocks-split-network.md)
+- [An awaited echo waited for seconds, since its origin was unreachable](echo-of-unreachable-router-waits.md)
 - [Concatenated, commented and rewritten exports are misread](edited-exports-are-misread.md)
 - [An empty disk and an early clock looked like a first start](empty-disk-with-early-clock-admits.md)
 - [A stream without a message kept a paused router alive](empty-stream-keeps-paused-router-alive.md)

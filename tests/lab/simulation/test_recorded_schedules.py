@@ -128,7 +128,6 @@ def test_an_interrupted_announcement_revokes_no_member_that_has_lost_its_disk():
 
 
 def test_a_returning_hub_leaves_no_running_router_to_be_revoked():
-    """Echoes can still be slow: seed 96002819 in ``test_open_schedules`` has the same cause."""
     schedule = OperatorSchedule(95000365, None, ())
     add_devices(schedule, 95000365)
     schedule.run()
