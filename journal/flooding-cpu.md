@@ -11,7 +11,7 @@ We expected the Python code per advertisement. A profile of 41c96333 (`fleet`, s
 
 | Work | CPU s |
 | --- | --- |
-| Functions that only copy or hash bytes: building a message 187, the emulator's second parse 67, looking entries up 46, serializing 38, the decoder's second parse 32, `ByteSize` 26, and 90 in the sockets above a quiet cycle's rate or in their buffers | about 490 |
+| Functions that only copy or hash bytes: building a message 187, the emulator's second parse 67, looking entries up 46, serializing 38, the decoder's second parse 32, `ByteSize` 26 | 396 |
 | Receiving and classifying advertisements | 135 |
 | Decoding new ones | 111 |
 | `find_partial_failures`, on all down links at each change | 60 |
@@ -25,9 +25,9 @@ On `backbone`, messages matter more than their content. Each costs 0.3 to 0.6 ms
 
 | Reason | One router stops | 45 return |
 | --- | --- | --- |
-| Witnesses: 4 per write, more after a timeout, and notices that replace hellos | 6,500 | 16,600 |
-| Repairs, and failures that go to all neighbours | 4,600 | 8,500 |
-| The tree | 1,900 | 10,000 |
+| Witnesses: 4 per write, more after a timeout, and notices that replace hellos | 6,400 | 15,300 |
+| Repairs, and failures that go to all neighbours | 4,500 | 7,700 |
+| The tree | 1,900 | 10,200 |
 
 ## Changes, and what each gains alone
 
