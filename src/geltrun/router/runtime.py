@@ -225,7 +225,6 @@ class RouterRuntime:
             self._wake_timer()
         if update.is_signal_lost:
             return
-        confirmed_sequence = synchronizer.witnesses.confirmed_sequences.get(neighbour)
         is_response = adjacency.record_update(update, stream)
         if update.advertisements or neighbour in self._flooder.unheard_neighbours:
             synchronizer.receive_advertisements(neighbour, update, node_clock.read_time())
@@ -235,11 +234,12 @@ class RouterRuntime:
             synchronizer.record_update(neighbour, update, node_clock.read_time())
             self._request_ids[neighbour] = update.request_id
             self._wake_timer()
-        elif is_response:
-            return
-        elif update.witnessed_sequence == confirmed_sequence:
-            # No reply waits for it, so the next poll publishes any other consequence.
+        elif not is_response:
             synchronizer.record_update(neighbour, update, now_s := node_clock.read_time())
+            if synchronizer.witnesses.can_release_reply(synchronizer.up_neighbours):
+                self._publish_changes(self._read_clock())
+                return
+            # No reply waits for it, so the next poll publishes any other consequence.
             self._sequencer.needs_advance |= (
                 not adjacency.is_update_repeated
                 or update.clock_s > now_s + MAX_UPDATE_ERROR_S  # That is logged.
@@ -249,10 +249,6 @@ class RouterRuntime:
                 self._wake_timer()
             if update.needs_confirmation:
                 self._send_link_state()
-        else:
-            now_s = self._read_clock()
-            synchronizer.record_update(neighbour, update, now_s)
-            self._publish_changes(now_s)
 
     async def respond_to_synchronization(
         self, neighbour: int, update: LinkStateUpdate
