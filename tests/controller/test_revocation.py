@@ -119,8 +119,8 @@ def test_revoked_router_without_a_controller_falls_back_together_with_its_slice(
     assert list_kinds(cluster, [2, 3, 4]) == ["safe"] * 3
 
 
-def start_leader_on_each_side():
-    cluster, sides = start_cluster(len(SITES), instance_count=2), (SITES[:2], SITES[2:])
+def start_leader_on_each_side(sides=(SITES[:2], SITES[2:]), cycle_count=LEASE_CYCLES + 1):
+    cluster = start_cluster(len(SITES), instance_count=2)
     links = [0, 1]
     for hub, sites in enumerate(sides):
         links += [get_link(site, 1 - hub) for site in sites]
@@ -128,7 +128,7 @@ def start_leader_on_each_side():
         routers = (cluster.machines[NodeId(Role.ROUTER, site)] for site in sites)
         cluster.environment.blocked_pairs += [{other_controller, each} for each in routers]
     set_links_failed(cluster, links, True)
-    run_cycles(cluster, LEASE_CYCLES + 1)
+    run_cycles(cluster, cycle_count)
     assert list_kinds(cluster, SITES) == ["plan"] * len(SITES)
     assert {event.sites for event in list_events(cluster, RoutersRevoked)} == set(sides)
     return cluster, sides, links
@@ -145,6 +145,19 @@ def test_heal_whose_bundles_come_up_late_stops_only_one_side(monkeypatch):
     run_seconds(cluster, 1.2)
     cluster.environment.blocked_pairs.clear()
     run_seconds(cluster, 5)
+    assert list_kinds(cluster, SITES) == ["plan"] * len(SITES)
+
+
+@pytest.mark.parametrize("cycle_count", [0.3, 0.6])
+@pytest.mark.parametrize("sides", [(SITES[:2], SITES[2:]), (SITES[2:], SITES[:2])])
+def test_a_heal_revokes_the_smaller_side_whichever_had_the_leader(sides, cycle_count):
+    cluster, _, links = start_leader_on_each_side(sides, cycle_count)
+    kinds = set()
+    cluster.extra_checks.append(lambda: kinds.update(list_kinds(cluster, SITES[2:])))
+    cluster.environment.blocked_pairs.clear()
+    set_links_failed(cluster, links, False)
+    run_seconds(cluster, 5)
+    assert kinds == {"plan"}
     assert list_kinds(cluster, SITES) == ["plan"] * len(SITES)
 
 

@@ -83,7 +83,7 @@ class Controller:
         version = max(int((now_s - settings.epoch_s) * MAX_VERSIONS_PER_S), 0)
         self._reservation_table = ReservationTable(config, settings, version)
         self._election = Election(
-            config, settings, self._reservation_table, self._link_state, log, instance.nonce
+            config, settings, self._reservation_table, self._link_state, log, instance
         )
         self._sessions = self._election.sessions
         self._rollout: Rollout | None = None

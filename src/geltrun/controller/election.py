@@ -41,6 +41,7 @@ from geltrun.controller.session import RouterSession, Stamp
 from geltrun.model import events
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.messages import NONCE_BITS, Fence, Generation, RouterStatus
+from geltrun.model.node import Instance
 from geltrun.model.settings import ClusterSettings
 
 # Above a slice's usual rate of campaigns, so that a new generation outranks forgotten ones.
@@ -74,14 +75,14 @@ class Election:
         reservation_table: ReservationTable,
         link_state: ReportedLinkState,
         log: events.EventSink,
-        instance_nonce: int,
+        instance: Instance,
     ) -> None:
         self._config = config
         self._settings = settings
         self._reservation_table = reservation_table
         self._link_state = link_state
         self._log = log
-        self._nonce = instance_nonce % 2**NONCE_BITS
+        self._nonce, self._has_standbys = instance.nonce % 2**NONCE_BITS, instance.count > 1
         self._sequences = itertools.count(1)
         self.sessions = {
             router: RouterSession(settings) for router in sorted(config.safe_allowances)
@@ -252,9 +253,9 @@ class Election:
     def _start_campaign(self, now_s: float) -> None:
         self._campaign_cycle = self._settings.get_cycle(now_s)
         self.state, self._is_returning = ElectionState.CAMPAIGNING, False
+        self._revoking_routers, self._revoked_routers = self.find_revocable_routers(), set()
         self.election_id = self._highest_id = self._select_round(now_s) << NONCE_BITS | self._nonce
         self.campaign_timeout_at_s = now_s + min(CAMPAIGN_TIMEOUT_S, self._settings.cycle_s / 2)
-        self._revoking_routers, self._revoked_routers = self.find_revocable_routers(), set()
         for session in self.sessions.values():
             session.reset_election()
 
@@ -263,10 +264,14 @@ class Election:
 
         So the generations of two slices never have the same ID, which is all that an echo holds.
         With the time in it, a new instance's first round usually exceeds its predecessors'.
+        A majority's generation is a cycle ahead, so that a heal revokes the smaller side of a cut.
         """
         settings, slice_count = self._settings, self._config.network.slice_count
         rounds_per_s = min(ROUNDS_PER_CYCLE * slice_count / settings.cycle_s, MAX_ROUNDS_PER_S)
-        clock_round = math.floor(rounds_per_s * (now_s - settings.epoch_s))
+        routers = self._revoking_routers
+        is_ahead = routers and self._has_standbys and not self._is_majority(routers.__contains__)
+        age_s = now_s - settings.epoch_s + (settings.cycle_s if is_ahead else 0.0)
+        clock_round = math.floor(rounds_per_s * age_s)
         min_round = max(self._highest_id >> NONCE_BITS, clock_round) + 1
         return min_round + (self._config.slice_index - min_round) % slice_count
 
