@@ -1,4 +1,4 @@
-"""Whether a further repair of one event is worth a rollout. See journal/one-rollout-per-event.md.
+"""Whether a further repair of one event is worth a rollout. See journal/repairs-without-gain.md.
 
 Links are reported one by one, and shares follow them. The headends absorb most of those later
 changes, so a job for them first predicts the loss of the current routings. It does not solve if
