@@ -115,6 +115,35 @@ def test_a_router_that_returns_during_a_revocation_causes_no_further_campaign(de
     assert compute_used_share(cluster, SITES[:2]) == pytest.approx(1)
 
 
+def test_routers_that_return_after_the_announcement_vote_like_the_revoked_ones():
+    cluster = revoke_majority()
+    cluster.environment.delays_s[CONTROLLER] = 0.3
+    cluster.run_until(SETTINGS.get_cycle_start(1) + 0.65)
+    controller = cluster.find_controller(CONTROLLER).core
+    election_id = controller.election_id
+    for site in 3, 4, 5:
+        cluster.start_router(site)
+    run_seconds(cluster, 10)
+    assert controller.election_id == election_id
+    assert compute_used_share(cluster, SITES[:-1]) == pytest.approx(1)
+
+
+@pytest.mark.parametrize("has_plan", [False, True])
+def test_a_router_that_stops_again_needs_a_further_revocation_only_after_a_plan(has_plan):
+    cluster = start_cluster(len(SITES))
+    cluster.stop_router(6)
+    run_seconds(cluster, 5)
+    if not has_plan:
+        cluster.environment.delays_s |= {NodeId(Role.ROUTER, site): 0.4 for site in SITES[:-1]}
+    cluster.start_router(6)
+    run_seconds(cluster, 2 if has_plan else 0.5)
+    assert list_kinds(cluster, [6]) == ["plan" if has_plan else "empty"]
+    cluster.stop_router(6)
+    run_seconds(cluster, 15)
+    assert len(list_events(cluster, RoutersRevoked)) == 1 + has_plan
+    assert compute_used_share(cluster, SITES[:-1]) == pytest.approx(1)
+
+
 def test_returning_router_that_does_not_answer_delays_no_other():
     cluster = revoke_majority()
     cluster.environment.delays_s[NodeId(Role.ROUTER, 6)] = None

@@ -102,7 +102,7 @@ class Election:
         self.repetition_at_s = -math.inf  # the earliest time of a new cycle's revocation
         self._is_returning = False  # a router that this election has revoked is connected again
         self._revoking_routers: set[int] = set()
-        self._revoked_routers: set[int] = set()  # in this election, and disconnected since
+        self._revoked_routers: set[int] = set()  # in this election, and disconnected
 
     def start_term(self, now_s: float) -> None:
         """Campaign and rebuild the table, because another instance may have sent plans."""
@@ -200,10 +200,7 @@ class Election:
         if self.state is ElectionState.STANDBY:
             return
         self._follow_migration()
-        self._revoked_routers &= self.disconnected_routers
-        for router in self._revoking_routers - self.disconnected_routers:
-            self._revoking_routers.remove(router)
-            self.sessions[router].reset_fence()  # It joins, or stores the generation, as a member.
+        self._follow_returns()
         if self._adopt_generation(now_s):
             self.start_term(now_s)
         elif self._is_revocation_due(now_s):
@@ -274,6 +271,20 @@ class Election:
         clock_round = math.floor(rounds_per_s * age_s)
         min_round = max(self._highest_id >> NONCE_BITS, clock_round) + 1
         return min_round + (self._config.slice_index - min_round) % slice_count
+
+    def _follow_returns(self) -> None:
+        """A router that the generation has stopped needs no other one until it is sent a plan.
+
+        While it starts, it can answer and fall silent in turn.
+        """
+        sessions, routers = self.sessions, self._revoking_routers
+        self._revoked_routers = {s for s in self.disconnected_routers if sessions[s].holds_nothing}
+        if self._generation.generation_id == self.election_id:
+            self._revoking_routers = {s for s in routers if not sessions[s].has_had_plan}
+            return
+        for router in routers - self.disconnected_routers:
+            routers.remove(router)
+            sessions[router].reset_fence()  # It joins as a member.
 
     def _follow_migration(self) -> None:
         """When it ends, the safe allowances grow, so the routers must report them again."""
@@ -365,7 +376,7 @@ class Election:
     def _is_revocation_due(self, now_s: float) -> bool:
         """Like an acknowledgment, a revocation is outdated by a new cycle or a later fence."""
         routers = self.find_revocable_routers()
-        known_routers = self._revoking_routers | self._revoked_routers
+        known_routers = (self._revoking_routers | self._revoked_routers) & self.disconnected_routers
         if now_s < self.revocation_due_at_s and routers.isdisjoint(known_routers):
             return False
         is_outdated = self._campaign_cycle < self._settings.get_cycle(now_s)
@@ -378,7 +389,7 @@ class Election:
 
     def _advance_revocation(self, now_s: float) -> None:
         """Announce the generation once the members have joined; revoke once it surrounds them."""
-        routers, generation = self._revoking_routers, self._generation
+        routers, generation = self._revoking_routers & self.disconnected_routers, self._generation
         members = {router: each for router, each in self.sessions.items() if router not in routers}
         if generation.generation_id != self.election_id:
             is_settled = now_s >= max(self.revocable_at_s, self._heal_timeout_at_s)
@@ -395,8 +406,11 @@ class Election:
             for router in routers:
                 self.sessions[router].record_revocation(self._announced)
                 self._reservation_table.record_revoked(router, generation.until_s, now_s)
+            for router in self._revoking_routers - routers:  # It has returned and stopped.
+                members[router].is_revoked = members[router].is_empty
             self._revoking_routers, self._revoked_routers = set(), routers
-            self._log(events.RoutersRevoked(now_s, tuple(sorted(routers)), generation.until_s))
+            if routers:
+                self._log(events.RoutersRevoked(now_s, tuple(sorted(routers)), generation.until_s))
 
     def _finish_campaign(self, now_s: float) -> None:
         missing_routers = self._find_missing_routers()

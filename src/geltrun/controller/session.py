@@ -42,6 +42,7 @@ class RouterSession:
 
     def reset_election(self) -> None:
         self.request: RouterRequest | None = None
+        self.has_had_plan = False  # it was sent one, or a resumption
         self.has_plan_in_flight = False  # a sent plan may yet be accepted
         self.generation_id: int | None = None  # of the fence in force; None if one is needed
         self.fenced_sequence = 0  # taken when a needed fence was last acknowledged
@@ -61,6 +62,15 @@ class RouterSession:
         return self.generation_id is not None
 
     @property
+    def is_empty(self) -> bool:
+        return self.status is not None and self.status.kind is ForwardingKind.EMPTY
+
+    @property
+    def holds_nothing(self) -> bool:
+        """Whether it is revoked, and any report since has confirmed that."""
+        return self.is_revoked and (self.is_neutral or not self.fenced_sequence)
+
+    @property
     def is_refusing(self) -> bool:
         return self._refusal_count >= REFUSAL_LIMIT
 
@@ -77,8 +87,7 @@ class RouterSession:
 
     @property
     def can_vote_in_campaign(self) -> bool:
-        is_empty = self.status and self.status.kind is ForwardingKind.EMPTY
-        return not (self.is_unresponsive or self.is_unwritable or is_empty)
+        return not (self.is_unresponsive or self.is_unwritable or self.is_empty)
 
     def has_voted_since(self, stamp: Stamp) -> bool:
         """Return whether the router has a vote, and has needed no new fence since ``stamp``."""
@@ -114,7 +123,7 @@ class RouterSession:
         is_resumption = isinstance(request, Fence) and request.resumed_boot_nonce is not None
         if isinstance(request, Plan) or is_resumption:
             self.installed, self.has_plan_in_flight, self.is_revoked = None, True, False
-            self.is_neutral = False
+            self.has_had_plan, self.is_neutral = True, False
         timeout_at_s = stamp.time_s + self._response_timeout_s
         if self.is_revoked and not self.has_replied:
             timeout_at_s = min(timeout_at_s, stamp.time_s + RETURN_TIMEOUT_S)
