@@ -429,11 +429,12 @@ class Synchronizer:
 
     def _select_held_links(self) -> Collection[int]:
         """Only a neighbour that starts too can bring a bundle up before the end of a start."""
+        links = self._hold_down.end_times_s.keys()
         if not self.is_starting:
-            return self._hold_down.end_times_s
+            return links
         bundles = (self.bundles.get(each, ()) for each in self._unsynchronized_neighbours)
         advertised_links = self.database.get_link_advertisement(self._router).down_links
-        return self._hold_down.end_times_s.keys() & set(advertised_links).union(*bundles)
+        return () if links.isdisjoint(set(advertised_links).union(*bundles)) else links
 
     def _record_synchronized_neighbour(self, neighbour: int) -> None:
         if neighbour in self._unsynchronized_neighbours:  # It checks its clock by an update.
@@ -473,6 +474,7 @@ class Synchronizer:
         pending = self._list_neighbours(AdjacencyState.PENDING)
         if slowdown > 1 and not (
             self._expects_response(pending)
+            or self._list_unknown_bundles()  # Their data planes are as slow.
             or (self._is_group_start and not all(map(self._is_reported_down, pending)))
         ):
             slowdown = 1.0
