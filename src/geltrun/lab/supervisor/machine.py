@@ -396,7 +396,9 @@ class Supervisor:
             child.killing_fault = kind
             if child.process:
                 child.process.kill()
-            await self._run_in_thread(partial(_discard_data, child.options, child.process, kind))
+            discard_data = partial(_discard_data, child.options, child.process, kind)
+            await asyncio.sleep(0)  # The start of a thread would delay the other kills of this time.
+            await self._run_in_thread(discard_data)
         elif kind in KILLING_FAULTS:
             child.is_restartable.set()
 
