@@ -397,7 +397,7 @@ class Supervisor:
             if child.process:
                 child.process.kill()
             discard_data = partial(_discard_data, child.options, child.process, kind)
-            await asyncio.sleep(0)  # The start of a thread would delay the other kills of this time.
+            await asyncio.sleep(0)  # Starting a thread would delay simultaneous kills.
             await self._run_in_thread(discard_data)
         elif kind in KILLING_FAULTS:
             child.is_restartable.set()
