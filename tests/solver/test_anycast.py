@@ -8,12 +8,18 @@ import pytest
 from scipy import optimize
 
 from benchmarks.standard_form import build_standard_form
+from geltrun.model.classes import NO_CLASSES
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Routers
 from geltrun.model.traffic import Demands
 from geltrun.solver.backup_paths import find_backup_paths
-from geltrun.solver.paths import find_diverse_paths, find_paths_over_arcs, search_paths
+from geltrun.solver.paths import (
+    find_diverse_paths,
+    find_paths_over_arcs,
+    search_paths,
+    search_paths_backward,
+)
 from geltrun.solver.throughput import build_throughput_problem, maximize_throughput
 from tests.solver.graphs import convert_to_lists
 from tests.topologies import build_topology
@@ -114,3 +120,19 @@ def test_bounds_enclose_highs_optimum_while_drains_change(seed, load):
         expected = -optimize.linprog(form.linear, form.matrix, form.bound).fun
         assert solution.throughput_gbps - 1e-6 <= expected <= solution.upper_bound_gbps + 1e-9
         assert solution.gap <= 1e-5
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("constraints", CONSTRAINTS[:2])
+@pytest.mark.parametrize("max_weight", [np.inf, 3.0])
+def test_a_backward_search_returns_a_shortest_permitted_path(seed, constraints, max_weight):
+    rng = np.random.default_rng(seed)
+    topology = generate_topology(rng)
+    weight = rng.choice([0, 0, 1, 2, 9, 30, np.inf], topology.arc_count)
+    inputs = topology, weight, SOURCE, TARGET, max_weight, constraints, NO_CLASSES
+    rows = enumerate_paths(topology, weight < np.inf, constraints)
+    for paths, found in zip(rows, convert_to_lists(search_paths_backward(*inputs)), strict=True):
+        costs = [(weight[path].sum(), len(path)) for path in paths]
+        expected = [min(costs)] if costs and min(costs)[0] < max_weight else []
+        assert [(weight[path].sum(), len(path)) for path in found] == expected
+        assert all(path in paths for path in found)

@@ -76,6 +76,8 @@ GAP_RATIO = 2.0
 MIN_GAIN_FRACTION = 0.3
 MIN_GAIN_DECAY = 0.1
 ROUNDING_GAIN = 1e-12
+# Of a round's mean gain in Gbps. A new path with less would mostly slow the sweeps.
+MIN_RELATIVE_PATH_GAIN = 0.03
 # A feasible load is at most this fraction of the limit, so that it fits in any order of summation.
 MAX_FILL = 1 - 1e-9
 
@@ -92,6 +94,27 @@ class NewPaths(NamedTuple):
     paths: PathSet  # of the problem's demands; it has none of them yet
     cost: FloatArray  # [path]
     moves_anchor: bool = False  # whether the flows so far become the anchor
+    gain: float = 0.0  # an estimate of what they add to the objective
+
+
+def select_new_paths(
+    found: PathSet,
+    cost: FloatArray,
+    gain: FloatArray,
+    demand_gbps: FloatArray,
+    limit_gbps: FloatArray,
+    min_gain_fraction: float,
+) -> NewPaths | None:
+    """Return the paths that matter, unless all together gain too little of ``demand_gbps``.
+
+    ``gain[path]`` is per Gbps. It counts up to 1, and for as much flow as fits on the path.
+    """
+    width_gbps = found.compute_path_minimum(limit_gbps)
+    gain_gbps = gain.clip(0.0, 1.0) * np.minimum(demand_gbps.take(found.path_demand), width_gbps)
+    if (total_gbps := float(gain_gbps.sum())) <= min_gain_fraction * demand_gbps.sum():
+        return None
+    is_added = gain_gbps > MIN_RELATIVE_PATH_GAIN * total_gbps / len(gain_gbps)
+    return NewPaths(found.select_paths(is_added), cost[is_added], False, total_gbps)
 
 
 def solve_flows(
@@ -105,12 +128,14 @@ def solve_flows(
 
     After each epoch, ``find_paths`` receives the result of ``Iterate.price_paths``, until it has
     added paths in ``max_rounds`` rounds. ``settings.max_iterations`` applies to each round.
+    If it uses all rounds, paths are still missing, so a gap within the last one's gain suffices.
     """
     problem.check_arrays()
-    iterate, tolerance = Iterate(problem, warm_start), settings.gap_tolerance
-    min_gain = MIN_GAIN_FRACTION * tolerance
+    iterate, tolerance = Iterate(problem, warm_start), settings.gap_tolerance / settings.value_scale
+    min_gain = MIN_GAIN_FRACTION * settings.gap_tolerance
     warm_up_gap = max(tolerance, PATH_SEARCH_GAP if max_rounds else WARM_UP_GAP)
     iterate.run_warm_up(settings.max_iterations - SHORT_EPOCH_SWEEPS, warm_up_gap, min_gain)
+    missing_gain = 0.0
     round_count, round_sweep_count, is_near = 0, iterate.sweep_count, True
     while True:
         min_sweep_count = SHORT_EPOCH_SWEEPS if is_near else EPOCH_SWEEPS
@@ -119,11 +144,13 @@ def solve_flows(
         round_sweep_count += sweep_count
         if round_count < max_rounds and (new := find_paths(*iterate.price_paths())):
             iterate.add_paths(new)
+            missing_gain = new.gain * (round_count + 1 == max_rounds)
             round_count, round_sweep_count, is_near = round_count + 1, 0, True
             continue
         bounds = iterate.compute_bounds()
         gap = compute_relative_gap(bounds.lower, bounds.upper)
-        if gap <= tolerance or round_sweep_count >= settings.max_iterations:
+        is_solved = gap <= tolerance or bounds.upper - bounds.lower <= missing_gain
+        if is_solved or round_sweep_count >= settings.max_iterations:
             break
         iterate.adapt_penalty(bounds)
         is_near = gap <= NEAR_GAP_FACTOR * tolerance
@@ -135,7 +162,7 @@ def solve_flows(
         iterate.limit_price,
         bounds.lower,
         bounds.upper,
-        SolverStatus.SOLVED if gap <= tolerance else SolverStatus.ITERATION_LIMIT,
+        SolverStatus.SOLVED if is_solved else SolverStatus.ITERATION_LIMIT,
         iterate.sweep_count,
     )
 
@@ -156,7 +183,7 @@ def finish_solve(solution: FlowSolution, settings: SolverSettings) -> FlowSoluti
     if solution.status is not SolverStatus.SOLVED:
         logger.warning(
             "the solver's gap is %.2g after %d iterations; expected at most %.2g",
-            solution.gap, iteration_count, settings.gap_tolerance,
+            solution.gap, iteration_count, settings.gap_tolerance / settings.value_scale,
         )  # fmt: skip
     return replace(solution, iteration_count=iteration_count)
 

@@ -15,7 +15,7 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray, build_offsets, select_rows
 from geltrun.model.classes import NO_CLASSES, ClassArray
-from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
+from geltrun.model.path_constraints import NO_CONSTRAINTS, NOT_DRAINED, PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.solver.cancellation import check_cancellation
@@ -107,6 +107,51 @@ def search_paths(
 
     pairs = source, target, traffic_class
     return search_by_exclusions(topology, arc_weight, pairs, constraints, search), distance
+
+
+def search_paths_backward(
+    topology: Topology,
+    arc_weight: FloatArray,
+    source: IntArray,
+    target: IntArray,
+    max_weight: FloatArray | float,
+    constraints: PathConstraints,
+    traffic_class: ClassArray,
+) -> CompiledPathSet:
+    """Like ``search_paths``, with one search per target site instead of one per source.
+
+    Ties may be broken differently. ``constraints`` has no drained routers.
+    """
+    graph, arc_count = _build_backward_adjacency(topology), topology.arc_count
+    routers = _build_router_targets(len(graph.router_site))
+    drain_group = np.full(len(graph.router_site), NOT_DRAINED, np.int32)
+    limit = np.where(topology.router_site.take(source) == target, 0.0, max_weight)
+    _check_pairs(topology, source.astype(np.uint32), target.astype(np.uint32), topology.site_count)
+
+    def search(weight: FloatArray, index: DemandIndex) -> CompiledPathSet:
+        _check_weights(weight)
+        edge_weight = np.append(weight, np.zeros(topology.router_count)).take(graph.arc)
+        site = target[index].astype(np.min_scalar_type(topology.site_count))
+        order = np.argsort(site, kind="stable")  # a radix sort
+        _, demand_offset, path_offset, arc = search_shortest_paths(
+            graph._replace(weight=edge_weight),
+            drain_group,
+            constraints.get_max_hops(topology) + 1,
+            site.take(order).astype(np.uint32) + np.uint32(topology.router_count),
+            routers,
+            source[index].take(order).astype(np.uint32),
+            np.full(1, -1, np.int32),
+            limit[index].take(order),
+        )
+        # Reversing all three arrays reverses each path. Each then drops its arc from the site.
+        np.subtract(path_offset, np.arange(len(path_offset), dtype=np.int32), out=path_offset)
+        offsets = demand_offset[-1] - demand_offset[::-1], path_offset[-1] - path_offset[::-1]
+        rank = np.empty(len(order), np.intp)
+        rank[order[::-1]] = np.arange(len(order))
+        return CompiledPathSet(*offsets, arc[arc < arc_count][::-1].copy()).select_demands(rank)
+
+    pairs = source, target, traffic_class
+    return search_by_exclusions(topology, arc_weight, pairs, constraints, search)
 
 
 def search_by_exclusions(
@@ -224,22 +269,38 @@ def add_priced_paths(
     return append_paths(paths, added)
 
 
-def build_graph(topology: Topology, arc_weight: FloatArray) -> Graph:
+def _check_weights(arc_weight: FloatArray) -> None:
     if not (min_weight := arc_weight.min(initial=0)) >= 0:
         raise ValueError(f"arc_weight must be non-negative, but its minimum is {min_weight}")
+
+
+def build_graph(topology: Topology, arc_weight: FloatArray) -> Graph:
+    _check_weights(arc_weight)
     graph = _build_adjacency(topology)
     return graph._replace(weight=arc_weight.take(graph.arc).astype(np.float64, copy=False))
 
 
 @lru_cache(maxsize=4)
 def _build_adjacency(topology: Topology) -> Graph:
-    arc, arc_head = (
-        np.argsort(topology.arc_tail, kind="stable"),
-        topology.arc_head.astype(np.uint32),
+    return _list_edges(topology.arc_tail, topology.arc_head, topology.router_site)
+
+
+@lru_cache(maxsize=4)
+def _build_backward_adjacency(topology: Topology) -> Graph:
+    """Each arc is reversed. A further node for each site has an arc to each of its routers."""
+    site, sites = topology.router_site, np.arange(topology.site_count)
+    return _list_edges(
+        np.append(topology.arc_head, topology.router_count + site),
+        np.append(topology.arc_tail, np.arange(topology.router_count)),
+        np.append(site, sites),
     )
-    offset = build_offsets(np.bincount(topology.arc_tail, minlength=topology.router_count))
+
+
+def _list_edges(arc_tail: IntArray, arc_head: IntArray, node_site: IntArray) -> Graph:
+    arc, arc_head = np.argsort(arc_tail, kind="stable"), arc_head.astype(np.uint32)
+    offset = build_offsets(np.bincount(arc_tail, minlength=len(node_site)))
     edges = arc.astype(np.int32), arc_head[arc], np.zeros(len(arc))
-    arc_edge, site = np.argsort(arc).astype(np.uint32), topology.router_site.astype(np.int32)
+    arc_edge, site = np.argsort(arc).astype(np.uint32), node_site.astype(np.int32)
     return Graph(offset.astype(np.uint32), *edges, arc_head, arc_edge, site)
 
 
@@ -264,6 +325,13 @@ def _check_sources(topology: Topology, source: IntArray) -> None:
         raise ValueError(f"source has a router outside 0 to {topology.router_count - 1}")
 
 
+def _check_pairs(topology: Topology, source: IntArray, target: IntArray, target_count: int) -> None:
+    """Both arrays are unsigned."""
+    _check_sources(topology, source)
+    if target.max(initial=0) >= target_count:
+        raise ValueError(f"target has a site outside 0 to {target_count - 1}")
+
+
 def _search_targets(
     topology: Topology,
     arc_weight: FloatArray,
@@ -275,9 +343,7 @@ def _search_targets(
     last_arc: IntArray | int = -1,
 ) -> tuple[CompiledPathSet, FloatArray]:
     source, target = source.astype(np.uint32), target.astype(np.uint32)
-    _check_sources(topology, source)
-    if target.max(initial=0) >= len(targets.offset) - 1:
-        raise ValueError(f"target has a site outside 0 to {len(targets.offset) - 2}")
+    _check_pairs(topology, source, target, len(targets.offset) - 1)
     distance, demand_offset, path_offset, arc = search_shortest_paths(
         build_graph(topology, arc_weight),
         constraints.compute_drain_groups(topology),

@@ -95,6 +95,9 @@ class FlowProblem:
 class SolverSettings:
     gap_tolerance: float = 1e-3  # on FlowSolution.gap
     max_iterations: int = 2000  # sweeps over the demands; a solve typically takes 10 to 100
+    # The mean value of a Gbps, where priorities raise it above 1. It divides gap_tolerance, so that
+    # the gap permits the same error in Gbps as without them.
+    value_scale: float = 1.0
 
 
 class SolverStatus(StrEnum):

@@ -14,13 +14,18 @@ from geltrun.model.paths import PathSet
 from geltrun.model.traffic import Demands
 from geltrun.solver.backup_paths import find_backup_paths
 from geltrun.solver.compiled_paths import CompiledPathSet, compile_paths, merge_paths
+from geltrun.solver.path_search import ROOT_COUNT
 from geltrun.solver.paths import (
     DemandIndex,
     find_paths_over_arcs,
     search_by_exclusions,
     search_paths,
+    search_paths_backward,
 )
 from geltrun.te.latency import compute_relative_latency
+
+# With this many times more sources than sites, a search from the sites is faster.
+_BACKWARD_FACTOR = 2
 
 
 @dataclass(frozen=True, eq=False)
@@ -135,7 +140,15 @@ class PathFinder:
             max_weight = max_weight.take(index)
         pairs = demands.source[index], demands.target[index]
         options = self.constraints, select_classes(demands.traffic_class, index)
-        paths, _ = search_paths(self.network.topology, weight, *pairs, max_weight, *options)
+        topology = self.network.topology
+        source_count = np.count_nonzero(np.diff(pairs[0]))
+        if (
+            source_count > _BACKWARD_FACTOR * max(topology.site_count, ROOT_COUNT)
+            and not self.constraints.drained_routers
+        ):
+            paths = search_paths_backward(topology, weight, *pairs, max_weight, *options)
+        else:
+            paths, _ = search_paths(topology, weight, *pairs, max_weight, *options)
         if isinstance(index, slice):
             return paths
         return replace(

@@ -10,6 +10,7 @@ convex combination loses at most its part. Rates are ``[class, pair]``, by route
 from collections import defaultdict
 from collections.abc import Callable
 from functools import cache, partial
+from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -26,6 +27,8 @@ from geltrun.te.path_finder import PathFinder
 from geltrun.te.shares.flows import GAP_TOLERANCE, Flows, FlowSolver, Tier
 from geltrun.te.shares.jobs import NetworkTraffic
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, MIN_SHARE_FRACTION, ShareRuleSettings
+
+_GUARANTEE_TOLERANCE = 3e-3  # of a slice's traffic, as in its controller's solve
 
 
 class NetworkBids(NamedTuple):
@@ -48,10 +51,14 @@ class ShareAllocator:
         self._priority, self.settings = priority, settings
         self.pair_slice = network.router_slice.repeat(network.topology.site_count)
         self._is_member = np.equal.outer(range(network.slice_count), network.router_slice)
-        self._static = [FlowSolver(network, is_member, settings) for is_member in self._is_member]
-        create_solver = partial(FlowSolver, network, network.router_slice >= 0, settings)
+        self._static = [
+            FlowSolver(network, each, settings, gap_tolerance=_GUARANTEE_TOLERANCE)
+            for each in self._is_member
+        ]
+        create_solver = partial(FlowSolver, network, network.router_slice >= 0, settings, True)
         self._solvers = defaultdict[int, FlowSolver](create_solver)  # by stage
         self._last: tuple[NetworkTraffic, NetworkBids] | None = None
+        self._has_loss = False  # in the last solve of stage 0
 
     def solve_network(
         self, traffic: NetworkTraffic, peaks: FloatArray | None = None
@@ -103,10 +110,6 @@ class ShareAllocator:
         if len(rate_gbps) > 1:  # A class's scatter is part of its margin, and does not add to it.
             stages[0] = stages[1] = np.maximum(high_gbps, np.minimum(stages[0], rate_gbps))
         static_gbps = np.zeros_like(rate_gbps)
-        for index in np.flatnonzero(traffic.is_pooled).tolist():
-            is_own, share = self.pair_slice == index, self._provisioned_share[index]
-            flows = self._static[index].solve_classes(stages[0][:, is_own], share, traffic)
-            static_gbps[:, is_own] = flows.carried_gbps
         share = self._compute_pooled_share(traffic)
         # Without margins, the division spreads this slack toward the small claims.
         share *= 1 - self.settings.slack * (0 < error.max() < self.settings.tolerated_loss)
@@ -128,6 +131,11 @@ class ShareAllocator:
             return solver.solve_tiers(tiers, share, traffic, bound_cost)
 
         settings, later = self.settings, [*range(2, len(stages))]
+        # The guarantee only decides who loses traffic, and its solves cost more than all others.
+        if self._has_loss or self._has_slice_with_loss(solve_stage(0), stages[0]):
+            static_gbps[:] = self._compute_static_rates(stages[0], traffic)
+            solve_stage.cache_clear()
+            self._has_loss = self._has_slice_with_loss(solve_stage(0), stages[0])
         flows = _limit_cost(solve_stage(0), solve_stage, stages[1], [1], settings.priority_budget)
         for gbps in stages[2:]:  # A pair with drops may well need all that is left to it.
             gbps += (rate_gbps - np.maximum(gbps, flows.carried_gbps[:-1])).clip(min=0)
@@ -143,10 +151,27 @@ class ShareAllocator:
             return flows
         return _limit_cost(flows, solve_stage, rate_gbps, later, settings.expected_budget, True)
 
+    def _has_slice_with_loss(self, flows: Flows, rate_gbps: FloatArray) -> bool:
+        """Return whether a slice loses more of any class than the solver's tolerance."""
+        rate_gbps = rate_gbps * flows.has_path
+        lost_gbps, offered_gbps = (
+            each.reshape(len(each), len(self._is_member.T), -1).sum(axis=2) @ self._is_member.T
+            for each in (rate_gbps - flows.carried_gbps[:-1], rate_gbps)
+        )
+        return bool((lost_gbps > GAP_TOLERANCE * offered_gbps).any())
+
+    def _compute_static_rates(self, rate_gbps: FloatArray, traffic: NetworkTraffic) -> FloatArray:
+        """Return the part of ``rate_gbps`` that the pooled slices' provisioned shares carry."""
+        static_gbps = np.zeros_like(rate_gbps)
+        for index in np.flatnonzero(traffic.is_pooled).tolist():
+            pairs, share = np.flatnonzero(self.pair_slice == index), self._provisioned_share[index]
+            flows = self._static[index].solve_classes(rate_gbps.take(pairs, axis=1), share, traffic)
+            static_gbps[:, pairs] = flows.carried_gbps
+        return static_gbps
+
     def compute_bids(self, flows: Flows, traffic: NetworkTraffic) -> FloatArray:
         """Return ``bid[row, slice, arc]``: the claims by class, and then the retained share."""
-        is_own = np.equal.outer(range(len(traffic.is_pooled)), self.pair_slice[flows.pair])
-        bid = np.stack([flows.compute_shares(row, traffic) for row in is_own], axis=1)
+        bid = flows.compute_slice_shares(self.pair_slice, traffic)
         retained_share = np.where(traffic.is_pooled[:, None], bid.sum(axis=0), 1.0)
         bid[-1] = np.minimum(retained_share, self._provisioned_share)
         return bid
@@ -217,7 +242,9 @@ class ShareAllocator:
             rest_gbps = base_gbps * ~(is_flood & (row == len(values) - 1))
             first_gbps = rest_gbps.clip(max=gbps.sum() / max(np.count_nonzero(gbps), 1))
             ends_gbps = [np.minimum(static_gbps[row], base_gbps), first_gbps, rest_gbps, gbps]
-            widths_gbps = np.diff(np.maximum.accumulate(ends_gbps), axis=0, prepend=0)
+            widths_gbps = [
+                b - a for a, b in pairwise(accumulate([0 * gbps, *ends_gbps], np.maximum))
+            ]
             factors = factor * max(min_value / value, 1), first_factor, 1, settings.margin_value
             tiers += [Tier(f * value, row, w) for f, w in zip(factors, widths_gbps, strict=True)]
         return tiers
@@ -241,8 +268,7 @@ def _limit_cost(
     def sum_carried(flows: Flows) -> float:
         return float(np.minimum(flows.carried_gbps[rows].sum(axis=0), true_gbps).sum())
 
-    has_path = np.bincount(flows.pair, minlength=len(true_gbps)) > 0
-    if sum_carried(flows) >= (1 - budget) * true_gbps @ has_path:
+    if sum_carried(flows) >= (1 - budget) * true_gbps @ flows.has_path:
         return flows
     min_gbps = (1 - budget) * sum_carried(solve_stage(stages[-1]))
     for stage in stages[:-1] or stages:

@@ -26,13 +26,14 @@ from geltrun.solver.compiled_paths import (
     merge_flows,
     merge_paths,
 )
-from geltrun.solver.flows import NewPaths, solve_flows
+from geltrun.solver.flows import NewPaths, select_new_paths, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 from geltrun.te.ceiling import StartFlows
 from geltrun.te.latency import compute_latency_cost
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.shares.jobs import NetworkTraffic
 from geltrun.te.shares.settings import ShareRuleSettings
+from geltrun.te.warm_starts import has_outage_ended
 
 GAP_TOLERANCE = 5e-4  # of the offered traffic
 _MAX_SWEEP_COUNT = 200
@@ -51,16 +52,26 @@ class Tier(NamedTuple):
 class Flows(NamedTuple):
     """A row is a class, or in last position the reserve: capacity that is retained unclaimed."""
 
-    paths: PathSet
+    paths: PathSet  # a demand with a rate has one, even without flow, unless it is unreachable
     flow_gbps: FloatArray  # [row, path]
     carried_gbps: FloatArray  # [row, pair]
 
     @property
     def pair(self) -> IntArray:
-        return self.paths.path_demand % len(self.carried_gbps.T)
+        """[path]. The demands of a pair are adjacent, so that they share a search."""
+        return self.paths.path_demand // self._group_count
+
+    @property
+    def has_path(self) -> BoolArray:
+        """[pair]."""
+        return np.diff(self.paths.demand_offset[:: self._group_count]) > 0
+
+    @property
+    def _group_count(self) -> int:
+        return self.paths.demand_count // len(self.carried_gbps.T)
 
     def get_start_flows(self) -> StartFlows:
-        group = np.arange(self.paths.demand_count) // len(self.carried_gbps.T)
+        group = np.arange(self.paths.demand_count) % self._group_count
         traffic_class = group.astype(np.int8) if group.any() else NO_CLASSES
         return StartFlows(self.paths, self.flow_gbps.sum(axis=0), traffic_class)
 
@@ -70,6 +81,16 @@ class Flows(NamedTuple):
         divisor = np.where(traffic.capacity_gbps > 0, traffic.capacity_gbps, np.inf)
         return np.array([self.paths.compute_arc_load(row, len(divisor)) / divisor for row in rows])
 
+    def compute_slice_shares(self, pair_slice: IntArray, traffic: NetworkTraffic) -> FloatArray:
+        """Return ``share[row, slice, arc]``."""
+        paths, shape = self.paths, (len(traffic.is_pooled), len(traffic.capacity_gbps))
+        shift = (shape[1] * pair_slice).astype(np.int32).take(self.pair)
+        paths = replace(paths, arc=paths.arc + shift.take(paths.hop_path))
+        load_gbps = [paths.compute_arc_load(row, shape[0] * shape[1]) for row in self.flow_gbps]
+        divisor = np.where(traffic.capacity_gbps > 0, traffic.capacity_gbps, np.inf)
+        share: FloatArray = np.reshape(load_gbps, (-1, *shape)) / divisor
+        return share
+
     def move_toward(self, other: "Flows", fraction: float) -> "Flows":
         """Return the convex combination, which is feasible if both are."""
         paths, rows = merge_flows(*((e.paths, row) for e in (self, other) for row in e.flow_gbps))
@@ -78,21 +99,41 @@ class Flows(NamedTuple):
         return Flows(paths, old_gbps + fraction * (new_gbps - old_gbps), carried_gbps)
 
 
-class FlowSolver:
-    """Its pairs lead from each source router to each site. A solve starts from ``solution``."""
+class _WarmStart(NamedTuple):
+    solution: FlowSolution
+    demand_index: IntArray  # of its demands among all of the solver's
+    is_live: BoolArray  # [arc]
 
-    def __init__(self, network: Network, is_source: BoolArray, settings: ShareRuleSettings) -> None:
+
+class FlowSolver:
+    """Its pairs lead from each source router to each site. A solve starts from an earlier one."""
+
+    def __init__(
+        self,
+        network: Network,
+        is_source: BoolArray,
+        settings: ShareRuleSettings,
+        has_latency_bound: bool = False,
+        gap_tolerance: float = GAP_TOLERANCE,
+    ) -> None:
+        """Without ``has_latency_bound``, every solve's ``bound_cost`` must be 0."""
         self._network, self._settings, routers = network, settings, np.flatnonzero(is_source)
-        self._shape = _count_pair_demands(network), len(routers), network.topology.site_count
-        group, row, target = np.indices(self._shape).reshape(3, -1)
+        self._group_count = _count_pair_demands(network, has_latency_bound)
+        shape = len(routers), network.topology.site_count, self._group_count
+        row, target, group = np.indices(shape).reshape(3, -1)
         traffic_class = group.astype(np.int8) if network.has_classes else NO_CLASSES
         self._demands = Demands(routers[row], target, np.zeros(len(target)), traffic_class)
         self._arc_cost = compute_latency_cost(network, settings.latency_cost)
         # The link penalty alone must not make a long path unprofitable.
         max_hop_count = min(network.max_segment_depth, network.topology.router_count - 1)
         self._unit_value = 1 + settings.link_penalty * max_hop_count / 2
-        self.solution: FlowSolution | None = None
-        self._index: IntArray = np.zeros(0, np.intp)  # of its demands in ``_demands``
+        self._gap_tolerance = gap_tolerance
+        self._starts: list[_WarmStart] = []  # the latest with the most live arcs, and the last
+
+    @property
+    def solution(self) -> FlowSolution | None:
+        """The last one. It has only the demands with a rate."""
+        return self._starts[-1].solution if self._starts else None
 
     def compute_curvature(self, limit_gbps: FloatArray) -> FloatArray:
         return self._settings.link_penalty / np.where(limit_gbps > 0, limit_gbps, np.inf)
@@ -106,7 +147,7 @@ class FlowSolver:
         self, tiers: list[Tier], share: FloatArray, traffic: NetworkTraffic, bound_cost: float
     ) -> Flows:
         """``bound_cost`` is the cost of a path above the latency bound, for interactive traffic."""
-        row_count, (group_count, *_) = max(tier.row for tier in tiers) + 1, self._shape
+        row_count, group_count = max(tier.row for tier in tiers) + 1, self._group_count
         tiers = sorted(tiers, key=lambda tier: -tier.value)
         tiers = [tier for tier in tiers if tier.width_gbps.any()] or tiers[:1]
         value, row = np.array([tier.value for tier in tiers]), np.array([t.row for t in tiers])
@@ -114,43 +155,57 @@ class FlowSolver:
         limit_gbps, demands = share * traffic.capacity_gbps, self._demands.select_pairs(index)
         finder = PathFinder(self._network, demands, limit_gbps, traffic.constraints)
         demand_gbps = np.einsum("dt->d", tier_gbps)
-        search = _PathSearch(finder, self._arc_cost, demand_gbps, bound_cost * self._unit_value)
-        paths, flow_gbps = search.select_first_paths(self.solution, self._match_demands(index))
-        churn_penalty = self._settings.churn_penalty if self.solution else 0.0
+        is_live = traffic.capacity_gbps > 0
+        previous, previous_demand = self._select_start(is_live, index)
+        churn_penalty = self._settings.churn_penalty if previous else 0.0
         penalty = self._settings.split_penalty + churn_penalty
+        bound_cost *= self._unit_value
+        search = _PathSearch(finder, self._arc_cost, demand_gbps, bound_cost, self._gap_tolerance)
+        paths, flow_gbps = search.select_first_paths(previous, previous_demand)
         anchor_gbps = churn_penalty / (penalty or 1.0) * flow_gbps
         cost, curvature = search.compute_cost(paths), self.compute_curvature(limit_gbps)
         terms = limit_gbps, curvature, penalty, anchor_gbps
         problem = FlowProblem(paths, cost, tier_gbps, self._unit_value * value, *terms)
-        # The solver's gap is relative to the total value, which the priorities inflate.
         inflation = np.average(value, weights=np.einsum("dt->t", tier_gbps) + EPSILON_GBPS)
-        settings = SolverSettings(GAP_TOLERANCE / max(inflation, 1.0), _MAX_SWEEP_COUNT)
-        start = self.solution and replace(self.solution, problem=problem, flow_gbps=flow_gbps)
+        settings = SolverSettings(self._gap_tolerance, _MAX_SWEEP_COUNT, max(inflation, 1.0))
+        start = previous and replace(previous, problem=problem, flow_gbps=flow_gbps)
         solution = solve_flows(problem, start, settings, search.find_paths, _MAX_PATH_ROUND_COUNT)
-        self.solution, self._index, paths = solution, index, solution.problem.paths
-        total_gbps = paths.sum_by_demand(solution.flow_gbps)
+        wider = [each for each in self._starts[:1] if each.is_live.sum() > is_live.sum()]
+        self._starts, paths = [*wider, _WarmStart(solution, index, is_live)], solution.problem.paths
+        is_listed = (solution.flow_gbps > 0) | (np.diff(paths.path_demand, prepend=-1) > 0)
+        paths, flow_gbps = paths.select_paths(is_listed), solution.flow_gbps[is_listed]
+        total_gbps = paths.sum_by_demand(flow_gbps)
         row_gbps, rest_gbps = np.zeros((row_count, len(index))), total_gbps
         for each, width_gbps in zip(row, tier_gbps.T, strict=True):
             row_gbps[each] += (filled_gbps := np.minimum(width_gbps, rest_gbps))
             rest_gbps = rest_gbps - filled_gbps
         fraction = (row_gbps / (total_gbps + EPSILON_GBPS)).take(paths.path_demand, axis=1)
         pair_count = len(self._demands.source) // group_count
-        pair = index % pair_count
+        pair = index // group_count
         carried_gbps = np.array([sum_by_index(pair, gbps, pair_count) for gbps in row_gbps])
         path_count = np.zeros(len(self._demands.source), np.int32)
         path_count[index] = np.diff(paths.demand_offset)
         paths = replace(paths, demand_offset=build_offsets(path_count))
-        return Flows(paths, solution.flow_gbps * fraction, carried_gbps)
+        return Flows(paths, flow_gbps * fraction, carried_gbps)
 
     def copy_solution(self, other: "FlowSolver") -> None:
-        """Start the next solve from the last one of ``other``, which has the same sources."""
-        self.solution, self._index = other.solution, other._index
+        """Start the next solve from the last one of ``other``, which has the same demands."""
+        self._starts = other._starts[-1:]
 
-    def _match_demands(self, index: IntArray) -> IntArray:
-        """Return, for each demand of ``solution``, its position in ``index``, or -1."""
+    def _select_start(
+        self, is_live: BoolArray, index: IntArray
+    ) -> tuple[FlowSolution | None, IntArray]:
+        """Return a solution, and each of its demands' position in ``index``, or -1.
+
+        When links return, the solution from before their failure has the paths over them.
+        """
+        if not self._starts:
+            return None, index[:0]
+        widest, last = self._starts[0], self._starts[-1]
+        start = widest if has_outage_ended(widest.is_live, last.is_live, is_live) else last
         position = np.full(len(self._demands.source), -1)
         position[index] = np.arange(len(index))
-        return position.take(self._index)
+        return start.solution, position.take(start.demand_index)
 
 
 def _select_positive_demands(tiers: list[Tier], group_count: int) -> tuple[IntArray, FloatArray]:
@@ -159,16 +214,18 @@ def _select_positive_demands(tiers: list[Tier], group_count: int) -> tuple[IntAr
     is_positive = np.zeros((group_count, len(tiers[0].width_gbps)), bool)
     for tier, group in zip(tiers, tier_group, strict=True):
         is_positive[group] |= tier.width_gbps > 0
-    pairs = list(map(np.flatnonzero, is_positive))
-    offset = build_offsets(np.array([len(each) for each in pairs]))
-    tier_gbps = np.zeros((offset[-1], len(tiers)))
-    for column, (tier, group) in enumerate(zip(tiers, tier_group, strict=True)):
-        tier_gbps[offset[group] : offset[group + 1], column] = tier.width_gbps.take(pairs[group])
-    return np.flatnonzero(is_positive), tier_gbps
+    index = np.flatnonzero(is_positive.T)
+    pair, demand_group = np.divmod(index, group_count)
+    columns = [
+        tier.width_gbps.take(pair) * (demand_group == each)
+        for tier, each in zip(tiers, tier_group, strict=True)
+    ]
+    return index, np.column_stack(columns)
 
 
-def _count_pair_demands(network: Network) -> int:
-    if not network.has_classes:
+def _count_pair_demands(network: Network, has_latency_bound: bool) -> int:
+    is_separate = network.build_path_constraints().separates_classes(network.topology)
+    if not (network.has_classes and (has_latency_bound or is_separate)):
         return 1
     _, default, bulk = network.get_operator_policy().compute_excluded_arcs(network.topology).group
     return 2 if np.array_equal(default, bulk) else 3
@@ -178,15 +235,21 @@ class _PathSearch:
     """The column generation of one solve."""
 
     def __init__(
-        self, finder: PathFinder, arc_cost: FloatArray, demand_gbps: FloatArray, bound_cost: float
+        self,
+        finder: PathFinder,
+        arc_cost: FloatArray,
+        demand_gbps: FloatArray,
+        bound_cost: float,
+        gap_tolerance: float,
     ) -> None:
+        self._gap_tolerance = gap_tolerance
         self._finder, self._arc_cost, self._bound_cost = finder, arc_cost, bound_cost
         self._demand_gbps, self._latency_ms = (
             demand_gbps,
             finder.network.routing_latency_ms,
         )
         demands = finder.demands
-        is_bounded = demands.pair_class == TrafficClass.INTERACTIVE
+        is_bounded = (demands.pair_class == TrafficClass.INTERACTIVE) & (bound_cost > 0)
         self._fastest = paths = self._find_cheapest_paths(self._latency_ms, is_bounded)
         lowest_ms = paths.sum_by_demand(paths.sum_along_paths(self._latency_ms))
         bound_ms = finder.network.compute_latency_bound(lowest_ms, demands.source, demands.target)
@@ -229,10 +292,9 @@ class _PathSearch:
             weight = np.minimum(price, 1.0) + _BOUNDED_SEARCH_FACTOR * self._arc_cost
             found = merge_paths(found, self._find_cheapest_paths(weight, is_slow)).paths
         cost = self.compute_cost(found)
-        gain = np.maximum(max_cost[found.path_demand] - cost - found.sum_along_paths(price), 0.0)
-        total_gain = np.minimum(gain, 1.0) @ self._demand_gbps[found.path_demand]
-        is_useful = total_gain > GAP_TOLERANCE * self._demand_gbps.sum()
-        return NewPaths(found.select_paths(gain > 0), cost[gain > 0]) if is_useful else None
+        gain = max_cost[found.path_demand] - cost - found.sum_along_paths(price)
+        sizes_gbps = self._demand_gbps, self._finder.capacity_gbps
+        return select_new_paths(found, cost, gain, *sizes_gbps, self._gap_tolerance)
 
     def _find_slow_paths(self, paths: PathSet) -> BoolArray:
         return paths.sum_along_paths(self._latency_ms) > self._max_latency_ms[paths.path_demand]
