@@ -51,6 +51,7 @@ _MIN_WIDTH = 0.5  # of its rate; a pair whose paths are all narrower gets a wide
 _MAX_PENALTY_FACTOR = 1000.0
 _MAX_STEADY_CHANGE = 0.06  # of the budget, summed over the arcs
 _MIN_OVERLOAD = 1e-3  # the unserved fraction of the traffic
+_MIN_JOINT_GAIN = 0.7  # of the tolerated loss; the joint solve's gap may hide the rest
 _TIE_COST_FACTOR = 0.1  # scales the costs in the solve for maximum throughput
 _ANCHORED_HEADROOM = 0.5  # of the headroom that fits; more of it would displace unserved traffic
 
@@ -143,9 +144,10 @@ def allocate_flows(
         budget_gbps,
         lower.arc_cost,
         settings,
+        result.solution.limit_price,
     )
-    result = _reroute_interactive(problem, lower, result)
-    find_maximum = partial(maximize_classes, problem, *result.flows)
+    result, problem = _reroute_interactive(problem, lower, result)
+    find_maximum = partial(maximize_classes, problem, result.flows)
     flows = limit_priority_cost(
         result.flows, find_maximum, traffic.class_gbps, budget_gbps, settings
     )
@@ -154,26 +156,36 @@ def allocate_flows(
 
 def _reroute_interactive(
     problem: JointProblem, lower: "_LowerClasses", result: "_ClassSolves"
-) -> "_ClassSolves":
-    """Return ``result``, unless the paths and the headroom of interactive traffic cost too much."""
+) -> tuple["_ClassSolves", JointProblem]:
+    """Return ``result``, unless the paths and the headroom of interactive traffic cost too much.
+
+    Also return ``problem`` with the latest prices.
+    """
     settings, class_gbps = lower.settings, result.class_gbps
+    routable_gbps = class_gbps @ (np.diff(result.flows[0].demand_offset) > 0)
     # Of default traffic, and of all traffic.
-    offered_gbps = np.array([class_gbps[TrafficClass.DEFAULT].sum(), class_gbps.sum()])
+    offered_gbps = np.array([routable_gbps[TrafficClass.DEFAULT], routable_gbps.sum()])
     tolerance_gbps = offered_gbps * [settings.max_default_loss, settings.max_total_loss]
     carried_gbps = result.compute_carried()
     if np.all(offered_gbps - carried_gbps <= tolerance_gbps):
-        return result
+        return result, problem
     reserved_gbps = result.interactive_paths.sum_by_demand(result.interactive_gbps)
-    paths, flow_gbps = route_interactive_jointly(problem, *result.flows, reserved_gbps)
+    rerouted, price = route_interactive_jointly(
+        problem, *result.flows, reserved_gbps, _MIN_JOINT_GAIN * tolerance_gbps
+    )
+    problem = replace(problem, limit_price=price)
+    if rerouted is None:
+        return result, problem
     lower = replace(
         lower,
         split_penalty=settings.churn_penalty,
         previous=result.solution,
         previous_class=lower.finder.demands.traffic_class,
     )
-    alternative = lower.solve_beside(paths, flow_gbps, class_gbps)
+    alternative = lower.solve_beside(*rerouted, class_gbps)
     gain = (alternative.compute_carried() - carried_gbps) / (tolerance_gbps + EPSILON_GBPS)
-    return alternative if gain[0] > 1 or (gain[0] > -1 and gain[1] > 1) else result
+    is_better = gain[0] > 1 or (gain[0] > -1 and gain[1] > 1)
+    return alternative if is_better else result, problem
 
 
 def _compute_churn_penalty(
@@ -220,8 +232,8 @@ class _ClassSolves:
     def flows(self) -> ClassFlows:
         """The lower classes of a pair divide its flows, and its interactive headroom."""
         paths, (first_gbps, second_gbps) = merge_flows(
-            (self.interactive_paths, self.interactive_gbps),
-            (self.solution.problem.paths, self.flow_gbps),
+            _drop_idle_paths(self.interactive_paths, self.interactive_gbps),
+            _drop_idle_paths(self.solution.problem.paths, self.flow_gbps),
         )
         interactive_gbps, default_gbps, bulk_gbps = self.class_gbps
         interactive_flow = limit_flows(paths, first_gbps, interactive_gbps)
@@ -234,6 +246,12 @@ class _ClassSolves:
         )
         bulk_flow = lower_flow * fraction.take(paths.path_demand)
         return paths, np.stack([interactive_flow, lower_flow - bulk_flow, bulk_flow])
+
+
+def _drop_idle_paths(paths: PathSet, flow_gbps: FloatArray) -> tuple[PathSet, FloatArray]:
+    """Each demand keeps its first path."""
+    is_kept = (flow_gbps > 0) | (np.diff(paths.path_demand, prepend=-1) > 0)
+    return paths.select_paths(is_kept), flow_gbps[is_kept]
 
 
 @dataclass(frozen=True, eq=False)

@@ -28,11 +28,12 @@ from geltrun.solver.compiled_paths import (
     merge_paths,
     stack_paths,
 )
-from geltrun.solver.flows import NewPaths, solve_flows
+from geltrun.solver.flows import NewPaths, select_new_paths, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution
 from geltrun.te.objective import compute_default_value
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.planner_settings import PlannerSettings
+from geltrun.te.priority_cost import ClassFlows, compute_carried
 
 _INTERACTIVE_FACTOR = 2.0  # the value of interactive traffic over that of default traffic
 _LATENCY_FACTORS = (30.0, 900.0)  # of the searches for a cheaper path inside the bound
@@ -53,14 +54,21 @@ class JointProblem:
     budget_gbps: FloatArray  # [arc]
     arc_cost: FloatArray  # [arc]
     settings: PlannerSettings
+    limit_price: FloatArray  # [arc], from which a solve starts
 
 
 def route_interactive_jointly(
-    problem: JointProblem, paths: PathSet, class_flow_gbps: FloatArray, reserved_gbps: FloatArray
-) -> tuple[PathSet, FloatArray]:
+    problem: JointProblem,
+    paths: PathSet,
+    class_flow_gbps: FloatArray,
+    reserved_gbps: FloatArray,
+    min_gain_gbps: FloatArray,
+) -> tuple[tuple[PathSet, FloatArray] | None, FloatArray]:
     """Return interactive flows that serve each pair as ``class_flow_gbps[class, path]`` does.
 
-    With their headroom, they are at most ``reserved_gbps[pair]``.
+    With their headroom, they are at most ``reserved_gbps[pair]``. Return None instead if even
+    without headroom, neither default traffic nor all traffic gains its part of ``min_gain_gbps``.
+    Also return the arcs' prices.
     """
     bounded_gbps = class_flow_gbps[0] * ~problem.finder.find_unbounded_paths(paths)
     fixed_gbps, rate_gbps = class_flow_gbps[0] - bounded_gbps, paths.sum_by_demand(bounded_gbps)
@@ -71,6 +79,12 @@ def route_interactive_jointly(
         np.stack([bounded_gbps, class_flow_gbps[1:].sum(axis=0)]),
         _InteractiveTerms(rate_gbps, _INTERACTIVE_FACTOR, may_exceed_bound=False),
     )
+    old_gbps = np.minimum([paths.sum_by_demand(row) for row in class_flow_gbps], problem.class_gbps)
+    served_gbps = solution.problem.paths.sum_by_demand(solution.flow_gbps)[paths.demand_count :]
+    default_gbps = np.minimum(served_gbps, problem.class_gbps[TrafficClass.DEFAULT])
+    gain_gbps = default_gbps.sum() - old_gbps[1].sum(), served_gbps.sum() - old_gbps[1:].sum()
+    if np.all(gain_gbps < min_gain_gbps):
+        return None, solution.limit_price
     flows = _split_halves(solution.problem.paths, solution.flow_gbps)
     paths, (old_gbps, fixed_gbps, flow_gbps, lower_gbps) = merge_flows(
         (paths, bounded_gbps), (paths, fixed_gbps), *flows
@@ -84,20 +98,23 @@ def route_interactive_jointly(
     growth = headroom_gbps / (rate_gbps + EPSILON_GBPS)
     request_gbps = flow_gbps * growth.take(paths.path_demand)
     flow_gbps = flow_gbps + fixed_gbps
-    return paths, flow_gbps + _fit_headroom(problem, paths, request_gbps, flow_gbps, lower_gbps)
+    flow_gbps += _fit_headroom(problem, paths, request_gbps, flow_gbps, lower_gbps)
+    return (paths, flow_gbps), solution.limit_price
 
 
-def maximize_classes(
-    problem: JointProblem, paths: PathSet, class_flow_gbps: FloatArray
-) -> tuple[PathSet, FloatArray]:
+def maximize_classes(problem: JointProblem, start: ClassFlows) -> ClassFlows:
     """Return the ``flow_gbps[class, path]`` that keep only the order of the classes.
 
-    ``class_flow_gbps`` is the starting point.
+    Return ``start`` itself if it is well within ``max_throughput_cost`` of those.
     """
+    paths, class_flow_gbps = start
     factor = compute_default_value(problem.finder.network, problem.settings)
     terms = _InteractiveTerms(problem.class_gbps[0], factor, may_exceed_bound=True)
     start_gbps = np.stack([class_flow_gbps[0], class_flow_gbps[1:].sum(axis=0)])
     solution = _solve_jointly(problem, paths, start_gbps, terms)
+    min_gbps = (1 - problem.settings.max_throughput_cost / 2) * solution.flow_gbps.sum()
+    if compute_carried(*start, problem.class_gbps).sum() >= min_gbps:
+        return start
     flows = _split_halves(solution.problem.paths, fill_tiers(solution, _FILL_ROUNDS))
     paths, (interactive_gbps, lower_gbps) = merge_flows(*flows)
     default_gbps = limit_flows(paths, lower_gbps, problem.class_gbps[TrafficClass.DEFAULT])
@@ -140,7 +157,6 @@ def _solve_jointly(
         return ~problem.finder.find_unbounded_paths(interactive) | terms.may_exceed_bound
 
     def stack_with_cost(interactive: PathSet, lower: PathSet) -> tuple[PathSet, FloatArray]:
-        interactive = interactive.select_paths(find_allowed_paths(interactive))
         stacked = stack_paths(interactive, lower)
         cost = stacked.sum_along_paths(problem.arc_cost)
         is_unbounded = problem.finder.find_unbounded_paths(interactive)
@@ -148,33 +164,46 @@ def _solve_jointly(
         return stacked, cost
 
     def find_paths(least_cost: FloatArray, price: FloatArray) -> NewPaths | None:
-        max_cost = least_cost - settings.min_path_gain
-        cheapest = finder.find_cheapest_paths(price + problem.arc_cost)
-        shorter = [
-            finder.find_cheapest_paths(price + f * problem.arc_cost) for f in _LATENCY_FACTORS
-        ]
-        found, cost = stack_with_cost(merge_paths(cheapest, *shorter).paths, cheapest)
-        gain = np.maximum(max_cost.take(found.path_demand) - cost - found.sum_along_paths(price), 0)
-        total_gain = np.minimum(gain, 1.0) @ rate_gbps.take(found.path_demand)
-        if total_gain <= settings.round_gain * rate_gbps.sum():
-            return None
-        return NewPaths(found.select_paths(gain > 0), cost[gain > 0])
+        max_cost = np.where(rate_gbps > 0, least_cost - settings.min_path_gain, 0.0)
+        first_cost, second_cost = max_cost.reshape(2, -1)
+        weight = price + problem.arc_cost
+        cheapest = finder.find_cheapest_paths(weight, np.maximum(first_cost, second_cost))
+        # While a pair's cheaper path is above its bound, search with more weight on latency.
+        candidates = [cheapest]
+        for factor in _LATENCY_FACTORS:
+            last = candidates[-1]
+            is_cheaper = last.sum_along_paths(weight) < first_cost.take(last.path_demand)
+            is_slow = last.sum_by_demand(1.0 * (is_cheaper & finder.find_unbounded_paths(last))) > 0
+            if is_slow.any():
+                max_weight = np.where(is_slow, np.inf, 0.0)
+                candidates.append(
+                    finder.find_cheapest_paths(price + factor * problem.arc_cost, max_weight)
+                )
+        interactive = merge_paths(*candidates).paths
+        interactive = interactive.select_paths(find_allowed_paths(interactive))
+        found, cost = stack_with_cost(interactive, cheapest)
+        gain = max_cost.take(found.path_demand) - cost - found.sum_along_paths(price)
+        return select_new_paths(found, cost, gain, rate_gbps, budget_gbps, settings.round_gain)
 
+    # Each half starts from its own paths. The searches add the few others that it needs.
     lower_gbps = limit_flows(paths, lower_gbps, rate_gbps[pair_count:])
+    is_first = np.diff(paths.path_demand, prepend=-1) > 0
+    is_interactive = (is_first | (interactive_gbps > 0)) & find_allowed_paths(paths)
+    is_lower = is_first | (lower_gbps > 0)
+    start_gbps = np.append(interactive_gbps[is_interactive], lower_gbps[is_lower])
     joint = FlowProblem(
-        *stack_with_cost(paths, paths),
+        *stack_with_cost(paths.select_paths(is_interactive), paths.select_paths(is_lower)),
         tier_gbps,
         tier_value,
         budget_gbps,
         np.zeros(len(budget_gbps)),
         settings.churn_penalty,
-        np.append(interactive_gbps[find_allowed_paths(paths)], lower_gbps),
+        start_gbps,
     )
-    # The gap is relative to an objective that the tiers' values inflate.
     inflation = max(tier_value @ tier_gbps.sum(axis=0) / (rate_gbps.sum() + EPSILON_GBPS), 1.0)
-    solver = settings.slice_solver
-    solver = replace(solver, gap_tolerance=solver.gap_tolerance / inflation)
-    return solve_flows(joint, None, solver, find_paths, settings.path_rounds)
+    solver = replace(settings.slice_solver, value_scale=inflation)
+    start = replace(FlowSolution.from_flows(joint, start_gbps), limit_price=problem.limit_price)
+    return solve_flows(joint, start, solver, find_paths, settings.path_rounds)
 
 
 def _split_halves(stacked: PathSet, flow_gbps: FloatArray) -> list[tuple[PathSet, FloatArray]]:

@@ -2,10 +2,11 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, take_matches
+from geltrun.model.arrays import BoolArray, FloatArray, take_matches
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.limits import PREFERRED_PATHS_PER_POLICY
 from geltrun.model.link_state import INTACT_LINK_STATE, LinkState
@@ -26,8 +27,15 @@ from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSetting
 from geltrun.te.policies import build_policy_tables
 from geltrun.te.policy_paths import PolicyPaths
 from geltrun.te.slice_routing import HeadendState, SliceRouting, route_slice
+from geltrun.te.warm_starts import has_outage_ended
 
 __all__ = ["Planner", "PlanningError", "SliceRouting"]
+
+
+class _WarmStart(NamedTuple):
+    is_live: BoolArray  # [arc]
+    selection: PolicyPaths | None
+    headends: dict[int, HeadendState]
 
 
 class Planner:
@@ -51,6 +59,7 @@ class Planner:
         self._path_inputs: tuple[object, ...] = ()  # that determined its paths
         self._selection: PolicyPaths | None = None
         self._headends: dict[int, HeadendState] = {}
+        self._widest: _WarmStart | None = None  # the latest with the most live arcs
 
     def compute_routings(
         self,
@@ -81,6 +90,8 @@ class Planner:
                     "network_iteration_count": float(solution.iteration_count),
                 },
             )
+        is_live = capacity_gbps > 0
+        previous, headends = self._select_start(is_live)
         result = route_slice(
             self._network,
             estimate,
@@ -89,12 +100,26 @@ class Planner:
             available_share,
             routers,
             constraints=constraints,
-            previous=self._selection,
-            headends=self._headends,
+            previous=previous,
+            headends=headends,
             settings=self._settings,
         )
         self._selection, self._headends = result.selection, self._headends | result.headends
+        if self._widest is None or is_live.sum() >= self._widest.is_live.sum():
+            self._widest = _WarmStart(is_live, self._selection, self._headends)
         return result
+
+    def _select_start(
+        self, is_live: BoolArray
+    ) -> tuple[PolicyPaths | None, dict[int, HeadendState]]:
+        """When an outage ends, the plans from before it have the paths over the returning links."""
+        widest, last = self._widest, self._selection
+        if not (widest and last):
+            return last, self._headends
+        was_live = last.allocation.finder.capacity_gbps > 0
+        if not has_outage_ended(widest.is_live, was_live, is_live):
+            return last, self._headends
+        return widest.selection, self._headends | widest.headends
 
     def solve_network(
         self,
