@@ -64,6 +64,7 @@ That is safe, since only its requester reads it, and only to leave the floor. It
 - **Other forms of Bellman-Ford.** `reduceat` over arcs sorted by tail gained a quarter. A padded matrix gained half, but one hub would make it huge.
 - **Version vectors and digests** remove duplicates, not messages. A duplicate now costs about 1 µs, and a message 300. In a storm the vector of a neighbour is also older than the repair delay, so a repair would still carry everything or need a round trip.
 - **One log with cursors** saves the 0.4 µs per advertisement that the backlogs now cost.
+- **Leaving the echoes of a large cut's edge to hellos** would save most messages of a new generation. But a controller's revocation waits for them, not only a heal.
 - **Longer repair delays for resets.** A restarted router leaves the floor by the clock, which assumes that its reset floods within 1 s.
 - **Repairs on a sparse subgraph** would at most halve a series again, and weaken that bound when several routers are silent.
 - **Two instead of three hellos per hold time** on one machine would save a third of them with the same detection time. But a starved neighbour would be lost after 6 instead of 8 s, and the collapse had delays of up to 22 s.

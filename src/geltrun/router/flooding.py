@@ -390,6 +390,13 @@ class Flooder:
         """
         if self._merge_priority is not Priority.DEFERRED or self.awaits_advertisements:
             return False
+        get_previous = self._database.get_link_advertisement
+        if all(
+            entry.down_links == get_previous(entry.origin).down_links
+            for entry in self._unmerged.values()
+            if isinstance(entry, LinkAdvertisement)
+        ):
+            return False  # Such a batch causes no refit, and the search below is long.
         self._heal_end_s = min(self._heal_end_s, now_s + self._get_factor() * MAX_HEAL_WAIT_S)
         entries = map(self._get_link_advertisement, self._database.list_reporting_origins())
         pending = islice(filter(self._precedes_heal, entries), MIN_PENDING_END_COUNT - 1, None)
