@@ -114,6 +114,7 @@ class HealChecks:
             neighbour: links & healed_links
             for neighbour, links in healed_bundles.items()
             if any(release_at_s[link] <= now_s for link in links & healed_links)
+            and not self._is_detached  # The echoes have released the other ends together.
         }
         barrier_end_s = self._barrier.compute_release_time(
             ready_bundles, RETURN_TIMEOUT_S * self.overload_ratio, GROUP_RETURN_TIMEOUT_S, now_s
