@@ -66,7 +66,6 @@ def test_a_rare_schedule_keeps_every_invariant(seed, kinds):
         (planted_bugs.release_leases_at_once, 1, ["mode_change"], "division|policer"),
         (planted_bugs.release_leases_before_their_owners, 0, ["mode_change"], "policer"),
         (planted_bugs.borrow_despite_revocation, 0, ["mode_change"], "division|policer"),
-        (planted_bugs.keep_cut_after_return, 10, PARTITIONS, "division|policer"),
         (planted_bugs.copy_grants_without_leases, 0, OUTAGE, "policer"),
         (planted_bugs.omit_flooded_requests, 0, OUTAGE, "provisioned"),
         (planted_bugs.police_a_revocation_at_once, 3, ["mode_change"], "policer"),
@@ -127,3 +126,19 @@ def test_a_router_that_has_returned_is_awaited_again(monkeypatch):
     planted_bugs.keep_cut_after_return(monkeypatch)
     with pytest.raises(InvariantError, match=r"division|policer"):
         run_return_without_later_grants()
+
+
+def test_the_checks_detect_a_cut_that_outlasts_a_return(monkeypatch):
+    def lose_messages_to_a_returned_router():
+        line = Line()
+        for time_s, has_failed in (3, True), (25, False):
+            line.run_until(time_s)
+            line.set_link_failure(7, has_failed)
+        line.run_until(30)
+        line.cluster.environment.draw_share_delays = lambda router, _: (0.0,) * (router != 10)
+        line.run_until(70)
+
+    lose_messages_to_a_returned_router()
+    planted_bugs.keep_cut_after_return(monkeypatch)
+    with pytest.raises(InvariantError, match=r"division|policer"):
+        lose_messages_to_a_returned_router()

@@ -16,7 +16,7 @@ from geltrun.model.packing import EPSILON_GBPS
 
 NO_BID: FloatArray = np.zeros((0, 0), np.float16)
 # The loss, in seconds of the traffic, for which a further transfer of shares is worth while.
-MIN_WAIT_LOSS_S = 0.05
+MIN_WAIT_LOSS_S = 0.25
 # During a return, a job waits for as long as a solve takes, up to this, after each such step.
 MAX_QUIET_TIME_S, MIN_STEP_FRACTION = 2.0, 0.01
 
@@ -51,8 +51,8 @@ class BidHistory:
             self.job_at_s = now_s + min(self.solve_s, MAX_QUIET_TIME_S)
         return has_changed
 
-    def record_job(self) -> None:
-        self._job_gbps = self._capacity_gbps
+    def record_job(self, capacity_gbps: FloatArray) -> None:
+        self._job_gbps = self._capacity_gbps = capacity_gbps
 
     def record_result(self, root: FloatArray | None, duration_s: float, now_s: float) -> bool:
         """``root`` is None if the bid is the same. Return whether ``self.root`` has changed."""

@@ -111,8 +111,6 @@ class FloorFallback:
 
     def _is_request_due(self, is_overloaded: bool, now_s: float) -> bool:
         """Messages are late while routers still start or return, so each change defers it."""
-        end_s = self._since_s + OVERLOAD_FACTOR * REQUEST_TIMEOUT_S
-        if not is_overloaded:
-            start_s = max(self._since_s, self.changed_at_s - _CHECK_INTERVAL_S)
-            end_s = min(end_s, start_s + REQUEST_TIMEOUT_S)
-        return now_s + 1e-6 >= end_s
+        timeout_s = REQUEST_TIMEOUT_S * (OVERLOAD_FACTOR if is_overloaded else 1)
+        start_s = max(self._since_s, self.changed_at_s - _CHECK_INTERVAL_S)
+        return now_s + 1e-6 >= min(self._since_s + OVERLOAD_FACTOR * timeout_s, start_s + timeout_s)

@@ -7,13 +7,11 @@ unknown, or which does not lend, counts as using its provisioned shares, which a
 import math
 import zlib
 from collections.abc import Collection
-from itertools import compress
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.classes import CLASS_COUNT
-from geltrun.model.link_state import LinkState
 from geltrun.model.shares import SliceClaims
 from geltrun.router.shares.bids import MAX_QUIET_TIME_S, BidHistory
 from geltrun.router.shares.link_reports import LinkReports
@@ -48,7 +46,7 @@ class SliceLending:
     ) -> None:
         self._timing, self._view, self._link_reports = timing, view, link_reports
         self._disputed_links: frozenset[int] = frozenset()  # at the start of the last job
-        self._job_relays = view.relays  # likewise
+        self._job_relays, self._was_reachable = view.relays, view.is_reachable  # likewise
         self._unsolved_since_s = math.inf  # of the first change of links since then
         self._job_digest, self._is_job_requested = 0, False
         self._member_rates: dict[int, FloatArray] = {}  # kept for a member that returns
@@ -62,6 +60,7 @@ class SliceLending:
     def _load_config(self, config: ShareConfig, now_s: float) -> None:
         network = config.network
         self._config, self._started_at_s = config, now_s
+        self._links_view = self._view  # jobs ignore the later changes among unreachable routers
         self._bidder_id = max(now_s, math.nextafter(self._bidder_id, math.inf))
         self._bidder = BidderConfig(self._bidder_id, network, config.slice_index, config.min_share)
         # All slices' new rates, or all advertisements of one failure, arrive within this delay.
@@ -73,14 +72,17 @@ class SliceLending:
         self._claims: dict[int, SliceClaims] = {}  # the last of each other slice
         self._heard_at_s = np.full(network.slice_count, -math.inf)
         self._participants = np.zeros((2, network.slice_count), bool)  # pooled; with rates
-        self.links_digests = [0] * network.slice_count  # as in each slice's ``SliceClaims``
+        self._requested_at_s = 0.0
+        self._digests = [0] * network.slice_count  # as in each slice's ``SliceClaims``
+        self._announced = self._list_requests()  # when the owners last got the bids
         self._published_digest = 0  # of the links of the solver's last published bid
         self._rate_root: FloatArray | None = None
         self._bids = BidHistory(self._compute_reachable_capacity())
-        self._requested_at_s = 0.0
         self._frozen_root: FloatArray | None = None  # the rates at a freeze that this relay saw
         self._held_fraction = np.ones(network.slice_count)
-        self._is_requested = self._needs_present_rates = self._is_send_due = False
+        # Those of the unanswered requests for new links, and 0 for any other request.
+        self._requested_digests: set[int] = set()
+        self._is_send_due = False
         self._rates_at_s = now_s
         self._claim = np.zeros((self._class_count, *config.min_share.shape), np.float32)
 
@@ -90,12 +92,14 @@ class SliceLending:
         self._read_at_s[~previous.is_reachable] = now_s
         if config is not self._config:
             self._load_config(config, now_s)
-        elif not view.has_same_links(previous):
-            self._links_changed_at_s = now_s
+        elif not view.has_same_links(self._links_view, config.network):
+            self._links_view, self._links_changed_at_s = view, now_s
             self._unsolved_since_s = min(self._unsolved_since_s, now_s)
             self._schedule_job(now_s + self._peer_delay_s)
-            if has_new_bid := self._bids.set_capacity(self._compute_reachable_capacity(), now_s):
-                self._apply_bid()
+        if self._unsolved_since_s < math.inf and not self._is_return_incomplete():
+            has_new_bid = self._bids.set_capacity(self._compute_reachable_capacity(), now_s)
+        if has_new_bid:
+            self._apply_bid()
         self._is_send_due |= view.relays != previous.relays
         return has_new_bid
 
@@ -129,17 +133,17 @@ class SliceLending:
         self._claims[slice_index], self._heard_at_s[slice_index] = claims, now_s
         self._held_fraction[slice_index] = claims.held_fraction
         is_request = bool(previous and claims.requested_at_s != previous.requested_at_s)
-        if previous and claims.links_digest not in (0, self.links_digests[slice_index]):
-            is_request &= claims.links_digest != self.links_digests[config.slice_index]
-        else:
-            self._needs_present_rates |= is_request
-        self._is_requested |= is_request
+        if previous and claims.links_digest not in (0, self._digests[slice_index]):
+            is_request &= claims.links_digest != self._digests[config.slice_index]
+            self._requested_digests |= {claims.links_digest} if is_request else set()
+        elif is_request:
+            self._requested_digests.add(0)
         if is_request or not previous or not np.array_equal(previous.rate_root, claims.rate_root):
             self._schedule_job(now_s + self._peer_delay_s)
         # A relay that has just started lacks this slice's rates.
         has_started = not previous or claims.bid_root.size < previous.bid_root.size
         self._is_send_due |= has_started
-        self.links_digests[slice_index] = claims.links_digest
+        self._digests[slice_index] = claims.links_digest
         if not claims.bid_root.size or (
             previous
             and previous.links_digest == claims.links_digest
@@ -172,6 +176,7 @@ class SliceLending:
         if result.is_request or self._is_job_requested:
             has_changed |= self._published_digest != self._job_digest
             self._published_digest = self._job_digest
+            self._requested_digests.discard(self._job_digest)
         if not has_changed:
             return False
         self._requested_at_s = now_s if result.is_request else self._requested_at_s
@@ -211,20 +216,34 @@ class SliceLending:
             self._bids.root,
             self._requested_at_s,
             float(self._held_fraction[config.slice_index]),
-            self.links_digests[config.slice_index],
+            self._digests[config.slice_index],
         )
 
-    def awaits_bids(self) -> bool:
-        """Return whether the bids are for different links, or a job for later ones is to come."""
-        digests = set(compress(self.links_digests, self._participants[1])) - {0}
+    def record_publication(self) -> None:
+        self._announced = self._list_requests()
+
+    def needs_answers(self, slice_index: int) -> bool:
+        """Return whether the slice's new bid is a request, or for other links than its last."""
+        request = self._list_requests()[slice_index]
+        return bool(self._digests[slice_index]) and request != self._announced[slice_index]
+
+    def awaits_bids(self, bidders: Collection[int]) -> bool:
+        """Return whether a bid is missing or for other links, or a job for later ones follows."""
+        lenders = np.flatnonzero(self._participants[1]).tolist()
+        digests = {self._digests[index] for index in lenders} - {0}
         is_solving = self._running_since_s is not None and self._job_digest not in digests
         if len(digests) > 1 or is_solving or self._unsolved_since_s < math.inf:
             return True
-        claims = (each for index, each in self._claims.items() if self._participants[1, index])
-        return any(not each.bid_root.size for each in claims)
+        if any(not self._claims[each].bid_root.size for each in self._claims.keys() & lenders):
+            return True
+        has_request = any(  # on the same links, so that no digest shows its answers
+            new[0] == old[0] and new[1] != old[1]
+            for new, old in zip(self._list_requests(), self._announced, strict=True)
+        )
+        return has_request and any(self._digests[e] and e not in bidders for e in lenders)
 
     def compute_answer_timeout(self) -> float:
-        """Return how long the first bid for new links waits for the others."""
+        """Return how long a bid waits for those that answer it."""
         timeout_s = min(LATE_REPLY_FACTOR * self._bids.solve_s, self._timing.renewal_interval_s)
         return max(timeout_s, MAX_REPLY_TIMEOUT_S)
 
@@ -252,10 +271,16 @@ class SliceLending:
         is_new = now_s < self._started_at_s + timing.renewal_interval_s
         return np.where((granted_share > 0) & is_new, granted_share, 1.0)
 
+    def _list_requests(self) -> list[tuple[int, float]]:
+        """Return each slice's ``links_digest`` and ``requested_at_s``."""
+        times_s = {index: each.requested_at_s for index, each in self._claims.items()}
+        times_s[self._config.slice_index] = self._requested_at_s
+        return [(digest, times_s.get(index, 0.0)) for index, digest in enumerate(self._digests)]
+
     def _apply_bid(self) -> None:
         self._claim[:, self._config.slice_index] = _square(self._bids.root[:-1])
         digest = 0 if self._bids.is_outdated else self._published_digest
-        self.links_digests[self._config.slice_index], self._is_send_due = digest, True
+        self._digests[self._config.slice_index], self._is_send_due = digest, True
 
     def _compute_reachable_capacity(self) -> FloatArray:
         view, topology = self._view, self._config.network.topology
@@ -276,7 +301,7 @@ class SliceLending:
         """
         credit_s = self._timing.renewal_interval_s
         resume_at_s = self._paced_until_s - credit_s
-        if not self._is_requested:
+        if not self._requested_digests:
             stable_at_s = self._links_changed_at_s + credit_s
             resume_at_s = max(resume_at_s, min(self._paced_until_s, stable_at_s))
         if self._bids.is_outdated:
@@ -294,10 +319,17 @@ class SliceLending:
             for index, router in self._view.relays.items() - self._job_relays.items()
             if index != self._config.slice_index
         )
-        if has_rates and self._link_reports.find_disputed_links() <= self._disputed_links:
+        is_complete = has_rates and not self._is_return_incomplete()
+        if is_complete and self._link_reports.find_disputed_links() <= self._disputed_links:
             return -math.inf
         end_s = self._unsolved_since_s + self._timing.renewal_interval_s
         return min(self._links_changed_at_s + MAX_QUIET_TIME_S, end_s)
+
+    def _is_return_incomplete(self) -> bool:
+        """A transfer would then end after the lenders' step, and more routers may follow."""
+        is_reachable = self._view.is_reachable
+        was_reachable = resize_with_zeros(self._was_reachable, len(is_reachable))
+        return self._view.needs_cut and bool((is_reachable > was_reachable).any())
 
     def _update_rates(self, now_s: float) -> None:
         network, self._rates_at_s = self._config.network, math.inf
@@ -328,7 +360,7 @@ class SliceLending:
             fractions[index] = compute_held_fraction(*rates, fractions[index])
 
     def _start_job(self, own_root: FloatArray, granted_share: FloatArray, now_s: float) -> None:
-        config, view = self._config, self._view
+        config, view = self._config, self._links_view
         rate_gbps = np.zeros((self._class_count, len(self._read_at_s), own_root.shape[-1]))
         is_pooled, has_rates = self._participants
         for index in np.flatnonzero(has_rates).tolist():
@@ -337,21 +369,16 @@ class SliceLending:
         constraints = config.network.build_path_constraints(view.link_state)
         traffic = NetworkTraffic(rate_gbps, view.active_gbps, constraints, is_pooled)
         granted_share = np.where(granted_share > 0, granted_share, config.own_share)
-        is_requested = self._is_requested or self._bids.is_outdated
-        keeps_solution, self._needs_present_rates = not self._needs_present_rates, False
+        is_requested = bool(self._requested_digests) or self._bids.is_outdated
+        keeps_solution = 0 not in self._requested_digests
         self._job = BidJob(
             self._bidder, now_s, traffic, granted_share, is_requested, keeps_solution
         )
-        self._bids.record_job()
-        self._running_since_s, self._is_requested = now_s, False
-        self._job_digest, self._is_job_requested = _compute_digest(view.link_state), is_requested
+        self._bids.record_job(capacity_gbps := self._compute_reachable_capacity())
+        self._running_since_s, self._requested_digests = now_s, set()
+        self._job_digest, self._is_job_requested = 1 + zlib.crc32(capacity_gbps.data), is_requested
         self._disputed_links = self._link_reports.find_disputed_links()
-        self._job_relays = view.relays
-
-
-def _compute_digest(link_state: LinkState) -> int:
-    links = sorted(link_state.down_links | link_state.drained_links)
-    return 1 + zlib.crc32(np.array(links, "<i4").tobytes())
+        self._job_relays, self._was_reachable = self._view.relays, view.is_reachable
 
 
 def _take_root(value: FloatArray) -> FloatArray:

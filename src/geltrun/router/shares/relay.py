@@ -55,8 +55,9 @@ class Relay:
         self._bidders: set[int] = set()  # the slices with a bid that the owners lack
         self._publish_at_s = self._publish_by_s = math.inf  # the latter while it is solving
         self._is_solving = False
-        self._published_digests = self.lending.links_digests.copy()
-        self._answer_by_s = math.inf  # the end of the wait for the other bids for new links
+        self._answer_by_s = math.inf  # the end of the wait for the bids that answer one of those
+        self._has_published: dict[int, bool] = {}  # by slice, in its reports since the last updates
+        self._may_extend_round = False  # once, for the bids of one request
         self._claim: FloatArray | None = None
         self._retained_share: FloatArray | None = None
 
@@ -66,7 +67,7 @@ class Relay:
         if size != previous_size or not np.array_equal(config.min_share, previous.min_share):
             self._tables, self._started_at_s = RelayTables(config), now_s
             self._claim = self._retained_share = None
-        elif (view.cut, view.relays) != (previous_view.cut, previous_view.relays):
+        elif view.relays != previous_view.relays:
             self._tables.forget_updates()
         else:
             self._tables.forget_updates(np.flatnonzero(~previous_view.is_reachable).tolist())
@@ -98,6 +99,9 @@ class Relay:
             self._heard_at_s[slice_index] = now_s
             flags = message.is_urgent, message.is_renewal
             rounds.record_peer_report(sender, message.round_number, *flags, now_s)
+            self._has_published[slice_index] = message.has_new_bids or self._has_published.get(
+                slice_index, False
+            )
             if message.has_new_bids and self._bidders:
                 self._publish_at_s = self._publish_by_s = self._answer_by_s = -math.inf
             return
@@ -131,6 +135,8 @@ class Relay:
                 envelopes += [(router, claims) for router in routers]
             if now_s >= self._get_report_time():
                 envelopes += self._build_reports(share, now_s)
+        if now_s >= rounds.get_update_time():
+            self._align_publication(now_s)
         routers = self._membership.list_unanswered_routers(view)  # They wait for no round.
         if (is_due := now_s >= rounds.get_update_time()) or routers:
             self._tables.forget_updates(routers)
@@ -162,13 +168,21 @@ class Relay:
         delay_s *= not self._bidders.issuperset(self._view.relays)
         self._publish_at_s = min(self._publish_at_s, now_s + delay_s)
         self._publish_by_s = min(self._publish_by_s, now_s + MAX_REPLY_TIMEOUT_S)
-        if self.lending.links_digests[slice_index] not in (0, self._published_digests[slice_index]):
-            timeout_s = self.lending.compute_answer_timeout()
+        if self.lending.needs_answers(slice_index):
+            timeout_s, self._may_extend_round = self.lending.compute_answer_timeout(), True
             self._answer_by_s = min(self._answer_by_s, now_s + timeout_s)
+
+    def _align_publication(self, now_s: float) -> None:
+        """A relay that had reported before it heard of the bids would split their transfer."""
+        flags, self._has_published = list(self._has_published.values()), {}
+        if any(flags):
+            if self._may_extend_round and not all(flags):
+                self._rounds.extend_round(now_s)
+            self._may_extend_round = False
 
     def _get_publication_time(self) -> float:
         publish_at_s = self._publish_by_s if self._is_solving else self._publish_at_s
-        if self._answer_by_s < math.inf and self.lending.awaits_bids():
+        if self._answer_by_s < math.inf and self.lending.awaits_bids(self._bidders):
             publish_at_s = self._answer_by_s
         is_ready = self._rounds.can_publish or publish_at_s == -math.inf
         return max(publish_at_s, self._rounds.get_ready_time()) if is_ready else math.inf
@@ -181,7 +195,7 @@ class Relay:
         if has_new_bids := now_s >= self._get_publication_time():
             self._bidders, self._publish_at_s, self._publish_by_s = set(), math.inf, math.inf
             self._answer_by_s = math.inf
-            self._published_digests = self.lending.links_digests.copy()
+            self.lending.record_publication()
             self._claim = self.lending.get_claims()
             rounds.record_publication(now_s)
         if not self._bidders or self._retained_share is None:

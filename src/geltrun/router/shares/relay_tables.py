@@ -5,7 +5,7 @@ from collections.abc import Collection, Mapping
 import numpy as np
 from msgspec.structs import replace
 
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.messages import GrantReset
 from geltrun.model.shares import (
     GRANT_TIME_STEP_S,
@@ -47,10 +47,17 @@ class RelayTables:
         self._acknowledgments = RecordTable(network.slice_count, topology)
         all_owners = OwnerSet.from_routers(topology, np.arange(topology.router_count))
         self._grant_checksum = RecordChecksum(all_owners, own_slice)
-        self._grant_summary = b""
+        self._grant_version = 0  # increases with each change of the next two
+        self._grant_state = np.zeros((4, topology.router_count), np.uint64)
+        self._grant_units = np.zeros(topology.arc_count, np.uint16)
+        members, slices = self._slice_owners[config.slice_index], np.arange(network.slice_count)
+        self._member_checksum = RecordChecksum(members, slices)
+        self._digests: IntArray = np.zeros(
+            (len(slices), len(members.sites)), np.uint64
+        )  # as last sent
         # [slice], the latest that it has acknowledged to any member. A new relay reports less.
         self.lease_end_s = np.full(network.slice_count, -np.inf)
-        self._summaries: dict[int, tuple[bytes, object]] = {}  # by member, of its last update
+        self._summaries: dict[int, tuple[int, object]] = {}  # by member, of its last update
         self._acknowledged_s = np.full((len(self._members), 2, topology.router_count), -np.inf)
         self._started_at_s = dict.fromkeys(self._members, -np.inf)  # each one's last known reset
 
@@ -132,21 +139,25 @@ class RelayTables:
         Unless ``is_renewal``, omit those that only advance the times of the last ones.
         """
         cut_id = view.cut.cut_id if view.cut and view.is_isolated.any() else 0
-        grants, grant_s = self._build_grants(now_s), self._grants.time_s
+        grants, grant_s = self._build_grants(view), self._grants.time_s
         is_awaited = (self._acknowledged_s[:, 0] < grant_s[1, self.config.slice_index]).any(axis=1)
         # An owner awaits only the acknowledgment of its last reduction.
         acknowledged_s = np.minimum(self._acknowledgments.time_s[1], grant_s[1])
         updates, member_grants = [], replace(grants, echo_s=None)
+        if not view.needs_cut:
+            self._forget_outdated_updates(view)
+        # Only a slice without a relay makes an owner act on a cut. Otherwise a renewal brings it.
+        urgent_id = cut_id * (len(view.relays) < self.config.network.slice_count)
         for row, (router, owner) in enumerate(self._members.items()):
             if not view.is_reachable[router] or (routers is not None and router not in routers):
                 continue
             records = self._acknowledgments.select_records(ALL_SLICES, owner)
             own_claim = None if claim is None else claim.take(owner.arcs, axis=2)
             arrays = acknowledged_s[:, router], records.time_s[3], records.share_units, own_claim
-            summary = [None if a is None else a.tobytes() for a in arrays], cut_id, held_fraction
+            summary = [None if a is None else a.tobytes() for a in arrays], urgent_id, held_fraction
             previous_grants, previous = self._summaries.get(router, (None, None))
-            self._summaries[router] = self._grant_summary, summary
-            if is_renewal or summary != previous or self._grant_summary != previous_grants:
+            self._summaries[router] = self._grant_version, summary
+            if is_renewal or summary != previous or self._grant_version != previous_grants:
                 update = RelayUpdate(
                     self.config.router,
                     now_s,
@@ -160,14 +171,30 @@ class RelayTables:
                 updates.append((router, update))
         return updates
 
-    def _build_grants(self, now_s: float) -> SliceGrants:
+    def _forget_outdated_updates(self, view: NetworkView) -> None:
+        """An owner may have refused acknowledgments that named an earlier cut or relay."""
+        members = self._slice_owners[self.config.slice_index]
+        records = self._acknowledgments.select_records(ALL_SLICES, members)
+        previous, self._digests = self._digests, self._member_checksum.compute_digests(records)
+        is_outdated = previous != self._digests
+        for index, router in view.relays.items():
+            is_outdated[index] &= previous[index] != compute_relay_digest(router, 0)
+        self.forget_updates(members.sites[is_outdated.any(axis=0)].tolist())
+
+    def _build_grants(self, view: NetworkView) -> SliceGrants:
         records = self._grants.copy_slice_records(self.config.slice_index)
         digest, units = self._grant_checksum.compute_digests(records)[0], records.share_units[0]
         _, revised_at_s, loan_end_s, echo_s = records.time_s[:, 0]
         time_s = np.floor(records.time_s[[0, 2], 0] / GRANT_TIME_STEP_S) * GRANT_TIME_STEP_S
         np.maximum(time_s[0], revised_at_s, out=time_s[0])
-        parts = revised_at_s, echo_s, loan_end_s > -np.inf, units, digest
-        self._grant_summary = b"".join(part.tobytes() for part in parts)
+        is_recall = loan_end_s == -np.inf
+        state = np.vstack([np.array([revised_at_s, echo_s, is_recall]).view(np.uint64), digest])
+        is_changed = (state != self._grant_state).any(axis=0)
+        is_changed[self.config.network.topology.arc_tail[units != self._grant_units]] = True
+        # A recall changes no share, and its owner needs the acknowledgments of all slices.
+        if (is_changed > (is_recall & view.needs_cut)).any():
+            self._grant_state, self._grant_units = state, units
+            self._grant_version += 1
         packed = PackedArray.from_array(time_s), PackedArray.from_array(digest)
         return SliceGrants(*packed, units, echo_s)
 

@@ -124,6 +124,12 @@ class RoundTimer:
             self._rounds_since_bids += 1
         return self.number, is_urgent, is_renewal
 
+    def extend_round(self, now_s: float) -> None:
+        """Exchange reports again before the updates of an open round."""
+        if self._is_open:
+            self._is_open, self._start_at_s, self.has_news = False, now_s, True
+            self._rounds_since_bids -= 1
+
     def start_updates(self, now_s: float) -> bool:
         """Return whether the members without news get an update too."""
         self._is_open = False

@@ -1,5 +1,6 @@
 """What the share protocol derives from a router's deployments and link state."""
 
+import operator
 import zlib
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
@@ -83,13 +84,18 @@ class NetworkView:
     active_gbps: FloatArray  # [arc], the capacity that this slice's active deployment has
     cut: Cut | None = None  # the newest intact one; see ``cuts``
 
-    def has_same_links(self, other: "NetworkView") -> bool:
-        """A migration changes capacities without changing the link state."""
-        return self is other or (
-            self.link_state == other.link_state
-            and np.array_equal(self.capacity_gbps, other.capacity_gbps)
-            and np.array_equal(self.active_gbps, other.active_gbps)
-        )
+    @property
+    def needs_cut(self) -> bool:
+        """Whether routers are unreachable, and their slices can therefore acknowledge nothing."""
+        return not (self.cut or self.is_reachable.all())
+
+    def has_same_links(self, other: "NetworkView", network: Network) -> bool:
+        """Only those of reachable routers count. A migration changes capacities too."""
+        is_reachable = self.is_reachable.take(network.topology.arc_tail)
+        is_changed = self.capacity_gbps != other.capacity_gbps
+        is_changed |= self.active_gbps != other.active_gbps
+        constraints = (network.build_path_constraints(each.link_state) for each in (self, other))
+        return not (is_changed & is_reachable).any() and operator.eq(*constraints)
 
     def has_same_routers(self, other: "NetworkView") -> bool:
         return self.is_reachable.tobytes() == other.is_reachable.tobytes()

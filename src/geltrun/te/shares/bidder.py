@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
+from geltrun.model.outages import MAX_ONSET_S
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.shares import ClassPriority
 from geltrun.te.shares.allocation import ShareAllocator
@@ -77,6 +78,11 @@ class _Solution(NamedTuple):
         return self.job.traffic.scale_capacity(self.ceiling)
 
 
+def _has_same_network(first: NetworkTraffic, second: NetworkTraffic) -> bool:
+    """Return whether they differ only in their rates."""
+    return not any(np.any(a != b) for a, b in zip(first[1:], second[1:], strict=True))
+
+
 def _has_large_shortfall(solution: _Solution, share: FloatArray) -> bool:
     """Return whether any slice lacks such large loans that no solve need confirm their gain.
 
@@ -99,7 +105,10 @@ class SliceBidder:
         self._peaks: dict[int, FloatArray] = {}  # by window
         self._last_gbps: FloatArray | float = math.inf
         self._solved: _Solution | None = None
+        self._solved_job: BidJob  # the last with a solve on the links of that solution
         self._published: _Solution
+        self._earlier: tuple[BidJob, _Solution] | None = None  # those two, before an outage
+        self._repaired_at_s = -math.inf
         self._published_at_s = self._denied_at_s = self._denied_until_s = -math.inf
         self._short_since_s = math.inf
         # After a repair the relays can have published for different links. That lasts until a
@@ -110,9 +119,7 @@ class SliceBidder:
 
     def compute_bid(self, job: BidJob) -> BidResult:
         traffic, now_s, old, peaks = job.traffic, job.time_s, self._solved, self._update_peaks(job)
-        is_repair = not old or any(
-            np.any(a != b) for a, b in zip(old.job.traffic[1:], traffic[1:], strict=True)
-        )
+        is_repair = not old or not _has_same_network(old.job.traffic, traffic)
         if is_repair:
             self._short_since_s, self._denied_until_s = math.inf, -math.inf
             self._may_lack_grants = old is not None
@@ -121,8 +128,12 @@ class SliceBidder:
         is_request |= not is_repair and age_s > TRANSFER_TIMEOUT_S and self._check_loans(job)
         is_due, solved = is_request or job.is_requested, old
         needs_rates = is_request or (job.is_requested and not job.keeps_solution)
-        if not solved or is_repair or self._is_solve_due(solved.job, job, needs_rates):
+        if old and is_repair and (earlier := self._find_earlier_solution(old, job)):
+            self._solved_job, self._solved = _, solved = earlier
+            is_request |= not is_due and solved is not self._published
+        elif not solved or is_repair or self._is_solve_due(self._solved_job, job, needs_rates):
             self._solved = solved = self._solve_network(job, peaks)
+            self._solved_job = job
             self._recalled_share = np.minimum(self._recalled_share, solved.bid[-1, self._index])
             is_request |= not is_due and self._is_gain(solved, job)
         elif self._is_comparison_due and age_s > TRANSFER_TIMEOUT_S and not is_due:
@@ -142,6 +153,31 @@ class SliceBidder:
         bid[-1] = np.minimum(bid[-1], self._provisioned_share)
         is_same, self._sent_bid = np.array_equal(bid, self._sent_bid) and not is_request, bid
         return BidResult(self.config.bidder_id, None if is_same else bid, is_request)
+
+    def _find_earlier_solution(
+        self, old: _Solution, job: BidJob
+    ) -> tuple[BidJob, _Solution] | None:
+        """Take a change of the network. Return ``_earlier`` if it is valid again.
+
+        Its shares are those for which the controllers have kept their routings.
+        """
+        is_lasting, self._repaired_at_s = job.time_s > self._repaired_at_s + MAX_ONSET_S, job.time_s
+        if (earlier := self._earlier) and _has_same_network(earlier[0].traffic, job.traffic):
+            self._earlier = None
+            old_gbps, new_gbps = earlier[0].traffic.rate_gbps, job.traffic.rate_gbps
+            # A relay that has started during the outage may lack the rates of a returned router.
+            new_gbps = np.where(new_gbps.any(axis=(0, 2), keepdims=True), new_gbps, old_gbps)
+            # The first readings of those routers are not smoothed. The next job compares them.
+            routers = self.config.network.router_slice
+            change_gbps = np.bincount(routers, abs(new_gbps - old_gbps).sum(axis=(0, 2)))
+            total_gbps = np.bincount(routers, old_gbps.sum(axis=(0, 2)))
+            max_gbps = self._allocator.settings.reading_error * total_gbps
+            return earlier if (change_gbps <= max_gbps).all() else None
+        has_lost = (job.traffic.capacity_gbps < old.job.traffic.capacity_gbps).any()
+        if has_lost and (is_lasting or not earlier):
+            is_current = _has_same_network(self._published.job.traffic, old.job.traffic)
+            self._earlier = self._solved_job, self._published if is_current else old
+        return None
 
     def _is_gain(self, solution: _Solution, job: BidJob) -> bool:
         """Return whether ``solution`` is worth a transfer.
