@@ -389,6 +389,7 @@
 - [`provision --from` restored a circuit without a message](provision-restores-circuit-silently.md)
 - [One caller's unread requests locked out another slice's controller](queued-calls-lock-out-controller.md)
 - [A log that lost events was marked complete](queued-events-lost-without-gap.md)
+- [Queued polls stalled the leader when its routers returned](queued-polls-stall-the-leader.md)
 - [A random network with classes and a shift carries 93% of central](random-network-12103.md)
 - [One failed read discarded an intact store](read-error-discards-store.md)
 - [A read error counted as a configuration error](read-error-exits-as-configuration-error.md)
