@@ -168,3 +168,13 @@ def test_a_solve_from_the_outage_does_not_delay_the_next_one():
     run_seconds(cluster, 3 + SOLVE_DURATION_S)
     assert list_shares(cluster) != pytest.approx(shares)
     assert sum(list_shares(cluster)) == pytest.approx(1)
+
+
+def test_a_solve_for_the_first_returning_router_does_not_replace_the_earlier_routings():
+    cluster, shares = start_outage()
+    cluster.environment.draw_solve_duration = lambda _: 0.9
+    cluster.start_router(LOST_SITES[0])
+    run_seconds(cluster, 1.3)
+    assert [compute_used_share(cluster, [site]) for site in SITES[:3]] == pytest.approx(shares[:3])
+    run_seconds(cluster, 5)
+    assert compute_used_share(cluster, SITES[:3]) == pytest.approx(1)

@@ -317,13 +317,14 @@ class Controller:
         if scheduler.is_preempted(job.inputs) or scheduler.delays_cycle(job):
             scheduler.cancel_job(job, now_s)
             scheduler.repeat_request(job.trigger, job.triggered_at_s)
-        elif self._restoration.is_job_superseded(job, scheduler.compute_capacity()):
+            return
+        is_held = now_s < self._compute_restoration_end(now_s)
+        if is_held or self._restoration.is_job_superseded(job, scheduler.compute_capacity()):
             scheduler.cancel_job(job, now_s)
             self._keep_restored_routings(job, now_s)
 
     def _compute_hold_time(self) -> float:
         """A router without traffic may have an idle plan, which only its status shows."""
-        scheduler = self._scheduler
         if self._now_s < self._status_deadline_s and self.config.network.topology.has_routers:
             unknown_routers = self._sessions.keys() - self._deployment_ids.keys()
             if (
@@ -331,8 +332,13 @@ class Controller:
                 and self._estimator.select_underloaded_routers(unknown_routers).any()
             ):
                 return self._status_deadline_s
+        return self._compute_restoration_end(self._now_s)
+
+    def _compute_restoration_end(self, now_s: float) -> float:
+        """Until then the restored routings await links or shares, and no job may replace them."""
+        scheduler = self._scheduler
         return self._restoration.compute_hold_time(
-            scheduler.compute_capacity, scheduler.solve_s, self._now_s
+            scheduler.compute_capacity, scheduler.solve_s, now_s
         )
 
     def _is_installing(self) -> bool:
