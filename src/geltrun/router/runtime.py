@@ -117,6 +117,7 @@ class RouterRuntime:
         self._hello_timer = HelloTimer()
         self._bundles: object = None  # the synchronizer's, for which those were built
         self.adjacencies_changed = asyncio.Event()
+        self._awaited_neighbours: list[int] = []  # as the adjacencies were last told
         self._own_down_links: frozenset[int] = frozenset()
         self._unsaved_records: asyncio.Queue[bytes] = asyncio.Queue(1)
         self._is_log_synced = asyncio.Event()
@@ -527,8 +528,10 @@ class RouterRuntime:
             self.adjacencies[neighbour].send_advertisements(advertisements)
         self._flooding_timer.limit_deadline(self._flooder.get_send_deadline())
         awaited_neighbours = synchronizer.list_awaited_neighbours()
-        for neighbour, adjacency in self.adjacencies.items():
-            adjacency.set_needs_synchronization(neighbour in awaited_neighbours)
+        if awaited_neighbours or self._awaited_neighbours:
+            self._awaited_neighbours = awaited_neighbours
+            for neighbour, adjacency in self.adjacencies.items():
+                adjacency.set_needs_synchronization(neighbour in awaited_neighbours)
         if synchronizer.is_synchronized:
             self.is_synchronized.set()
 

@@ -135,8 +135,9 @@ def _run_job(job: NodeJob, connection: Connection, completion_flag: CompletionFl
     if is_router:
         parent_thread_id = start_parent_thread()
         os.nice(job.router_niceness - increment)
-    if any(fault.kind in (FaultKind.CLOCK_STEP, FaultKind.ROUTER_POWER_LOSS) for fault in faults):
-        HostFaults(options).intercept_system_calls()
+    kinds = {fault.kind for fault in faults}
+    if kinds & {FaultKind.CLOCK_STEP, FaultKind.ROUTER_POWER_LOSS}:
+        HostFaults(options).intercept_system_calls(FaultKind.CLOCK_STEP in kinds)
     rogue_faults = [fault for fault in faults if fault.kind is FaultKind.CONTROLLER_ROGUE]
 
     def wait_for_start() -> None:

@@ -31,8 +31,11 @@ class HostFaults:
         if self._log_path.exists():
             os.truncate(self._log_path, int(_read_number(self._synced_size_path)))
 
-    def intercept_system_calls(self) -> None:
-        """Call this in the node's process, before it starts."""
+    def intercept_system_calls(self, has_clock_steps: bool = True) -> None:
+        """Call this in the node's process, before it starts.
+
+        With ``has_clock_steps``, each reading of the wall clock looks for a file.
+        """
         sync_file, log_lock = os.fsync, threading.Lock()
 
         def read_wall_clock() -> float:
@@ -49,7 +52,8 @@ class HostFaults:
                 write_volatile_json(size, self._synced_size_path)
 
         # time.time stays, because gRPC derives deadlines from it for its C library's real clock.
-        node_clock.read_wall_clock = read_wall_clock
+        if has_clock_steps:
+            node_clock.read_wall_clock = read_wall_clock
         os.fsync = sync_and_record_size  # type: ignore[assignment]  # callers pass descriptors
 
 
