@@ -148,7 +148,9 @@ def solve_flows(
             round_count, round_sweep_count, is_near = round_count + 1, 0, True
             continue
         bounds = iterate.compute_bounds()
-        gap = compute_relative_gap(bounds.lower, bounds.upper)
+        overload = max(bounds.lagrangian - bounds.lower, 0.0)
+        excused = min(overload, settings.overload_tolerance * abs(bounds.upper))
+        gap = compute_relative_gap(bounds.lower + excused, bounds.upper)
         is_solved = gap <= tolerance or bounds.upper - bounds.lower <= missing_gain
         if is_solved or round_sweep_count >= settings.max_iterations:
             break

@@ -98,6 +98,9 @@ class SolverSettings:
     # The mean value of a Gbps, where priorities raise it above 1. It divides gap_tolerance, so that
     # the gap permits the same error in Gbps as without them.
     value_scale: float = 1.0
+    # The fraction of the objective that scaling the flows to their limits may lose beyond the gap.
+    # That loss hits all priorities alike, so value_scale does not divide it.
+    overload_tolerance: float = 0.0
 
 
 class SolverStatus(StrEnum):

@@ -24,11 +24,12 @@ from geltrun.model.traffic import Demands
 from geltrun.te.ceiling import compute_planned_ceiling
 from geltrun.te.concentration import concentrate_rates
 from geltrun.te.path_finder import PathFinder
-from geltrun.te.shares.flows import GAP_TOLERANCE, Flows, FlowSolver, Tier
+from geltrun.te.shares.flows import GAP_TOLERANCE, Flows, FlowSolver, Tier, Tolerances
 from geltrun.te.shares.jobs import NetworkTraffic
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, MIN_SHARE_FRACTION, ShareRuleSettings
 
-_GUARANTEE_TOLERANCE = 3e-3  # of a slice's traffic, as in its controller's solve
+# The gap is that of a controller's solve. New paths gain under a fourth of their estimate.
+_GUARANTEE_TOLERANCES = Tolerances(3e-3, 1.2e-2)
 
 
 class NetworkBids(NamedTuple):
@@ -52,7 +53,7 @@ class ShareAllocator:
         self.pair_slice = network.router_slice.repeat(network.topology.site_count)
         self._is_member = np.equal.outer(range(network.slice_count), network.router_slice)
         self._static = [
-            FlowSolver(network, each, settings, gap_tolerance=_GUARANTEE_TOLERANCE)
+            FlowSolver(network, each, settings, tolerances=_GUARANTEE_TOLERANCES)
             for each in self._is_member
         ]
         create_solver = partial(FlowSolver, network, network.router_slice >= 0, settings, True)

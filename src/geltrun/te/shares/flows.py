@@ -43,6 +43,13 @@ _BOUNDED_SEARCH_FACTOR = 20.0  # multiplies the latency costs, to find a path in
 _IDLE_PATH_MARGIN = 0.05  # an idle path is discarded at this excess cost
 
 
+class Tolerances(NamedTuple):
+    """Both are fractions of the offered traffic."""
+
+    gap: float = GAP_TOLERANCE
+    path: float = GAP_TOLERANCE  # of the estimate in ``select_new_paths``
+
+
 class Tier(NamedTuple):
     value: float
     row: int  # of ``Flows.flow_gbps``
@@ -114,7 +121,7 @@ class FlowSolver:
         is_source: BoolArray,
         settings: ShareRuleSettings,
         has_latency_bound: bool = False,
-        gap_tolerance: float = GAP_TOLERANCE,
+        tolerances: Tolerances = Tolerances(),  # noqa: B008 (immutable)
     ) -> None:
         """Without ``has_latency_bound``, every solve's ``bound_cost`` must be 0."""
         self._network, self._settings, routers = network, settings, np.flatnonzero(is_source)
@@ -127,7 +134,7 @@ class FlowSolver:
         # The link penalty alone must not make a long path unprofitable.
         max_hop_count = min(network.max_segment_depth, network.topology.router_count - 1)
         self._unit_value = 1 + settings.link_penalty * max_hop_count / 2
-        self._gap_tolerance = gap_tolerance
+        self._tolerances = tolerances
         self._starts: list[_WarmStart] = []  # the latest with the most live arcs, and the last
 
     @property
@@ -160,14 +167,15 @@ class FlowSolver:
         churn_penalty = self._settings.churn_penalty if previous else 0.0
         penalty = self._settings.split_penalty + churn_penalty
         bound_cost *= self._unit_value
-        search = _PathSearch(finder, self._arc_cost, demand_gbps, bound_cost, self._gap_tolerance)
+        search = _PathSearch(finder, self._arc_cost, demand_gbps, bound_cost, self._tolerances.path)
         paths, flow_gbps = search.select_first_paths(previous, previous_demand)
         anchor_gbps = churn_penalty / (penalty or 1.0) * flow_gbps
         cost, curvature = search.compute_cost(paths), self.compute_curvature(limit_gbps)
         terms = limit_gbps, curvature, penalty, anchor_gbps
         problem = FlowProblem(paths, cost, tier_gbps, self._unit_value * value, *terms)
         inflation = np.average(value, weights=np.einsum("dt->t", tier_gbps) + EPSILON_GBPS)
-        settings = SolverSettings(self._gap_tolerance, _MAX_SWEEP_COUNT, max(inflation, 1.0))
+        gap = self._tolerances.gap
+        settings = SolverSettings(gap, _MAX_SWEEP_COUNT, max(inflation, 1.0), gap / 2)
         start = previous and replace(previous, problem=problem, flow_gbps=flow_gbps)
         solution = solve_flows(problem, start, settings, search.find_paths, _MAX_PATH_ROUND_COUNT)
         wider = [each for each in self._starts[:1] if each.is_live.sum() > is_live.sum()]
@@ -240,9 +248,9 @@ class _PathSearch:
         arc_cost: FloatArray,
         demand_gbps: FloatArray,
         bound_cost: float,
-        gap_tolerance: float,
+        path_tolerance: float,
     ) -> None:
-        self._gap_tolerance = gap_tolerance
+        self._path_tolerance = path_tolerance
         self._finder, self._arc_cost, self._bound_cost = finder, arc_cost, bound_cost
         self._demand_gbps, self._latency_ms = (
             demand_gbps,
@@ -294,7 +302,7 @@ class _PathSearch:
         cost = self.compute_cost(found)
         gain = max_cost[found.path_demand] - cost - found.sum_along_paths(price)
         sizes_gbps = self._demand_gbps, self._finder.capacity_gbps
-        return select_new_paths(found, cost, gain, *sizes_gbps, self._gap_tolerance)
+        return select_new_paths(found, cost, gain, *sizes_gbps, self._path_tolerance)
 
     def _find_slow_paths(self, paths: PathSet) -> BoolArray:
         return paths.sum_along_paths(self._latency_ms) > self._max_latency_ms[paths.path_demand]
