@@ -32,4 +32,16 @@ Neither a solve nor a round trip is a sign of busy routers. So the pause is now 
 
 ## What each change gains
 
-Each has a test that fails without it. **None was timed alone:** one machine has no slow solves without being saturated, and the figures above are what the waits were before.
+The fences of a campaign also counted as an installation, during which no job starts. So the solve without the dead routers often began only after their revocation. It now runs beside it.
+
+In a scripted slice, two adjacent routers of seven stop silently. Seconds until the others have acknowledged their final plans:
+
+| Round trip; solve | 41c96333 | With cancellation | And a solve beside the campaign |
+| --- | --- | --- | --- |
+| 0.2 s; 0.5 s | 2.8 | 2.8 | 2.3 |
+| 0.2 s; 1 s | 3.3 | 2.5 | 2.5 |
+| 0.8 s; 0.5 s | 5.4 | 5.4 | 4.4 |
+| 0.8 s; 1 s | 6.4 | 4.4 | 4.4 |
+
+A job that is running when the earlier routings are restored is cancelled too. It had replaced them with a plan for the still split network, which they replaced again 6 s later.
+That change, the threshold of 2% and the shorter pause have tests, but **were not timed alone.**

@@ -54,3 +54,16 @@ A revocation is complete 3 to 4 s after the stop, and its renewal delays the sli
 
 The audit's late routers restarted beside a paused and a dead one. A simulation of that shape, with five routers of which three lose their disks 0.7 s apart, takes 3.0 s for the first of them.
 No quorum exists until the last one is up, and the revocation then waits 1 s for the changed cut. On processes, the start of each adds to that. The drill was not repeated.
+
+## Statuses at 1,000 routers
+
+In an outage and return of `fleet` on one machine (41c96333), the controllers' main threads used 174 CPU s. Merging statuses took 39, decoding them 18, and rebuilding the database 15. Routers spent 110 of 2,800 CPU s on statuses and replies.
+
+- The database was rebuilt whenever a router stopped or resumed answering. It now is only if that router alone had one of its entries.
+- A router compared every advertisement in Python for each reply, and twice more to decide on a push. It now looks only at those that have changed.
+
+The gain is small. For 1,905 replies that each have 60 to 1,000 new advertisements, a controller takes 2.2 CPU s instead of 2.6, with the cheaper codec included, and the routers' time is within the noise.
+What cut the work at a return was [sending fewer polls](bugs/queued-polls-stall-the-leader.md).
+
+Each router still reports every advertisement twice, in a push and in a reply. Leaving them to the two reporters would save about half of a reply's 1.1 ms. It needs a digest in each status and a poll for the whole, in case the reporters are silent,
+and another rule for discarding lost entries. That was not built: controllers use a tenth of the CPU time in an outage, and statuses a third of that.

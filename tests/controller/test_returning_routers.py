@@ -144,6 +144,19 @@ def test_a_router_that_stops_again_needs_a_further_revocation_only_after_a_plan(
     assert compute_used_share(cluster, SITES[:-1]) == pytest.approx(1)
 
 
+def test_the_solve_without_stopped_routers_runs_beside_their_revocation():
+    cluster = start_cluster(7, has_chain=True)
+    cluster.environment.delays_s[CONTROLLER] = 0.4
+    cluster.environment.draw_solve_duration = lambda _: 0.5
+    for site in 7, 8:
+        cluster.stop_router(site)
+    run_seconds(cluster, 15)
+    [revocation] = list_events(cluster, RoutersRevoked)
+    rollout = list_events(cluster, RolloutFinished)[-1]
+    assert rollout.unacknowledged_sites == revocation.sites
+    assert rollout.planned_at_s < revocation.time_s
+
+
 def test_returning_router_that_does_not_answer_delays_no_other():
     cluster = revoke_majority()
     cluster.environment.delays_s[NodeId(Role.ROUTER, 6)] = None

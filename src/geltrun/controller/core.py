@@ -342,8 +342,12 @@ class Controller:
         )
 
     def _is_installing(self) -> bool:
-        """Return whether most routers have an open request, or are about to get a next phase."""
-        if not (self._rollout and self._has_result):
+        """Return whether most routers have an open request, or are about to get a next phase.
+
+        A campaign sends no plans, so a solve runs beside it.
+        """
+        is_leading = self._election.state is ElectionState.LEADING
+        if not (is_leading and self._rollout and self._has_result):
             return False
         busy_routers = set(self._awaited_routers)
         if self._batch_at_s < math.inf:
