@@ -10,8 +10,8 @@ In many slices its result carried what the installed plans did already. Each rol
 | Option | Result |
 | --- | --- |
 | **Predict the current routings' loss, and then the new ones'. Roll out only if the difference saves 0.008 s of traffic before the next cycle's plan** | Chosen for each repair after an event's first. Without a loss there is no solve either |
-| The same for the first repair | Rejected. It would seldom apply: of 32 random failures of a bundle or a router, 26 cost a slice at least 0.02% without new plans. The first repair also replaces the backup paths that the failure has used up |
-| Replan only the routers that a failure concerns ([partial replans](partial-replans.md)) | Rejected. With 40% of the routers, the loss stayed within 0.002% of the full plan's in 6 of 16 failures on `backbone`, and in 9 of 16 on `fleet`. The others then need three solves, 0.9 s instead of 0.5 on `fleet`, and kept routers have less headroom |
+| The same for the first repair | Rejected. It would seldom apply: of 32 random failures of a bundle or a router, 25 cost a slice at least 0.02% without new plans. The first repair also replaces the backup paths that the failure has used up |
+| Replan only the routers that a failure concerns ([partial replans](partial-replans.md)) | Rejected. With 40% of the routers, the loss stayed within 0.002% of the full plan's in 7 of 16 failures on `backbone`, and in 11 of 16 on `fleet`. The others then need three solves, 0.9 s instead of 0.5 on `fleet`, and kept routers have less headroom |
 | Delay the first repair until the shares have come | Rejected by argument. It loses the repair's gain for 1.5 s in every failure |
 | One plan per router in a cycle | Impossible within promise 4. A router may extend its bridge time only once all others have renewed their leases. With one plan it would bridge a cycle early, or fall back a cycle late |
 | One phase in a repair | The rollout already sends one plan to a router whose target is free. That is rare, because a solve allots the whole share |
