@@ -234,7 +234,7 @@ def test_one_link_of_a_large_cut_comes_up_although_the_others_stay_down():
     assert database.link_state.down_links == set(links) - set(bundle)
 
 
-def test_a_revoked_router_inside_a_large_region_joins_only_once_the_region_is_connected():
+def start_revoked_region():
     network, region = CountedNetwork(120, (1, 2, 5, 11)), range(30)
     for site in region:
         network.detach_speaker(site)
@@ -242,6 +242,26 @@ def test_a_revoked_router_inside_a_large_region_joins_only_once_the_region_is_co
     network.speakers[60].originate_advertisements([Generation(0, 1, 1000.0, tuple(region))])
     network.run_seconds(15)
     network.start_routers(region)
+    for site in region:
+        network.speakers[site].synchronizer.is_member = False
+    return network, region
+
+
+def test_a_router_that_has_joined_the_generation_since_does_not_wait_behind_a_large_cut():
+    network, region = start_revoked_region()
+    network.run_seconds(5)
+    for site in region:
+        network.speakers[site].synchronizer.is_member = True
+    cut_off_region(network, region)
+    network.detach_speaker(15, keeps_signal=True)
+    network.start_routers([15])
+    network.run_seconds(0.5)
+    assert network.speakers[15].synchronizer.database.generations
+    assert network.speakers[15].synchronizer.has_joined
+
+
+def test_a_revoked_router_inside_a_large_region_joins_only_once_the_region_is_connected():
+    network, region = start_revoked_region()
     inner = network.speakers[15].synchronizer
     assert set(inner.bundles) <= set(region)
     for _ in range(300):
@@ -305,13 +325,7 @@ def test_a_heal_is_merged_once_few_links_are_up_at_only_one_end(pending_count, i
 
 
 def test_the_echoes_of_a_large_group_reach_a_distant_router_only_with_its_links():
-    network, region = CountedNetwork(120, (1, 2, 5, 11)), range(30)
-    for site in region:
-        network.detach_speaker(site)
-    network.run_seconds(5)
-    network.speakers[60].originate_advertisements([Generation(0, 1, 1000.0, tuple(region))])
-    network.run_seconds(15)
-    network.start_routers(region)
+    network, _ = start_revoked_region()
     database = network.speakers[75].synchronizer.database
     for _ in range(300):
         network.run_seconds(0.01)

@@ -38,6 +38,7 @@ class HealChecks:
         self.next_deadline_s = math.inf
         self.awaits_advertisements = False  # an echo, or a neighbour's end of a returning bundle
         self.overload_ratio = 1.0  # set by the caller; see ``overload``
+        self.is_member = True  # of its slice's generation; likewise
         self._down_links: frozenset[int] = frozenset()  # the last result
         self._probed_links: frozenset[int] = frozenset()  # of those, beside a member that was up
         self._healed_at_s: dict[int, float] = {}  # by link that is held down
@@ -165,7 +166,8 @@ class HealChecks:
         return end_s if self._is_detached else math.inf
 
     def _is_revoked(self, now_s: float) -> bool:
-        generations = self._database.generations.values()
+        """A generation still lists a router that has joined it since."""
+        generations = () if self.is_member else self._database.generations.values()
         return any(now_s < e.until_s and self._router in e.revoked_sites for e in generations)
 
     def _is_down(self, neighbour: int, links: frozenset[int]) -> bool:

@@ -302,6 +302,7 @@ class Synchronizer:
     def advance(self, now_s: float) -> None:
         """Finish synchronizing if that is due, and prepare the updates for the neighbours."""
         was_starting, self.is_advance_due = self.is_starting, False
+        self._heal_checks.is_member = self.is_member
         self._end_complete_wait(now_s)
         if now_s >= self._get_completion_time() and not self.clocks.correction_s:
             if was_starting:
