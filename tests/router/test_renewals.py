@@ -190,3 +190,15 @@ def test_invalid_leases_are_refused(generation, expires_at_s):
     message = encode_flow_update(FlowUpdate(NO_FLOWS, np.zeros(2, np.int64), leases))
     with pytest.raises(InputError, match="lease_"):
         decode_flow_update(message, build_topology([(0, 1, 100, 1)]))
+
+
+@pytest.mark.parametrize("phase_s", [0.0, 0.5, 1.0, 1.5])
+def test_a_lease_that_is_extended_just_before_its_end_waits_for_no_round(phase_s):
+    network = RenewedRing()
+    network.run_for(phase_s)
+    for duration_s in LEASE_S - 0.5, 10.0:
+        for forwarder, policies in zip(network.forwarders, network.policies, strict=True):
+            arguments = network.offered_gbps, network.now_s + LEASE_S, network.now_s
+            forwarder.set_ingress(policies, *arguments)
+        network.run_for(duration_s)
+    assert not any(network.readings)

@@ -47,7 +47,9 @@ class _TreePosition(NamedTuple):
 def compute_round_time(expires_at_s: float, now_s: float) -> float:
     """Return when to renew a lease that ends at ``expires_at_s``."""
     last_s = (expires_at_s - ROUND_MARGIN_S) // RENEWAL_INTERVAL_S * RENEWAL_INTERVAL_S
-    return max(last_s, math.ceil(now_s / ROUND_INTERVAL_S) * ROUND_INTERVAL_S)
+    round_s = max(last_s, math.ceil(now_s / ROUND_INTERVAL_S) * ROUND_INTERVAL_S)
+    # Once other routers request the renewal, the lease could end before the next round.
+    return round_s if round_s < expires_at_s - REQUEST_MARGIN_S else now_s
 
 
 class RenewalTree:
