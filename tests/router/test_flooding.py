@@ -298,3 +298,12 @@ def test_only_the_first_of_a_series_of_failures_is_sent_to_all_neighbours_at_onc
         flooder.receive_advertisements(0, [LinkAdvertisement(0, index + 1, (0,))], now_s)
         broadcast_count += len(take_updates(flooder, now_s)) == 3
     assert broadcast_count == 2
+
+
+def test_the_revoked_routers_follow_the_current_generations():
+    database = LinkStateDatabase(MESH)
+    database.merge_advertisements([Generation(0, 1, 9.0, (1, 2)), Generation(1, 1, 9.0, (3,))])
+    database.merge_advertisements([Generation(0, 2, 9.0, (2,))])
+    assert database.revoked_routers == {2, 3}
+    database.discard_generation(database.generations[1])
+    assert database.revoked_routers == {2}

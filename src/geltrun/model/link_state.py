@@ -146,6 +146,7 @@ class LinkStateDatabase:
         self.command_records: tuple[IntentRecord, ...] = ()  # those, without the turn
         self.intent = Intent()
         self.generations: dict[int, Generation] = {}  # by slice
+        self.revoked_routers: frozenset[int] = frozenset()  # by any of those
         self._down_links, self._unverified_links = (
             _ReportedLinks(topology),
             _ReportedLinks(topology),
@@ -184,7 +185,9 @@ class LinkStateDatabase:
                 self.advertisements[advertisement.key] = advertisement
                 merged.append(advertisement)
                 by_type.setdefault(type(advertisement), []).append(advertisement)
-        self.generations.update((each.slice_index, each) for each in by_type.get(Generation, ()))
+        if generations := by_type.get(Generation):
+            self.generations.update((each.slice_index, each) for each in generations)
+            self._update_revoked_routers()
         if resets := by_type.get(GrantReset):
             self.resets = self.resets | {each.origin: each for each in resets}
         if revocations := by_type.get(LoanRevocation):
@@ -207,6 +210,7 @@ class LinkStateDatabase:
     def discard_generation(self, generation: Generation) -> None:
         del self.generations[generation.slice_index], self.advertisements[generation.key]
         self.version += 1
+        self._update_revoked_routers()
 
     def find_reachable_routers(self, source: int) -> BoolArray:
         """Return [router], over the links that are up. The caller must not modify it."""
@@ -271,6 +275,10 @@ class LinkStateDatabase:
                 and are_ascending_routers(advertisement.revoked_sites)
             )
         return is_valid
+
+    def _update_revoked_routers(self) -> None:
+        routers = (each.revoked_sites for each in self.generations.values())
+        self.revoked_routers = frozenset(chain.from_iterable(routers))
 
     def _merge_share_records(self, records: list[ShareRecord]) -> None:
         self.share_records = self.share_records | {record.key: record for record in records}

@@ -512,7 +512,7 @@ class Flooder:
         return bool(2 * np.count_nonzero(is_reachable) <= len(is_reachable))
 
     def _is_revoked(self, router: int) -> bool:
-        return any(router in each.revoked_sites for each in self._database.generations.values())
+        return router in self._database.revoked_routers
 
     def _get_link_advertisement(self, origin: int) -> LinkAdvertisement:
         entry = self._unmerged.get(origin)
