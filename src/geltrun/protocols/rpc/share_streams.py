@@ -25,6 +25,7 @@ from geltrun.storage.selection import DeploymentCatalog
 
 # The messages for an unreachable router are discarded this long after the last one.
 RETRY_TIMEOUT_S = 60.0
+RETRY_DELAY_FRACTION = 0.25  # of the newest message's age; a relay can have many stopped members
 ENVELOPES_PER_CREDIT = 3
 _SERVICE_NAME = "geltrun.v1.Shares"
 
@@ -64,6 +65,8 @@ class ShareTransport:
             self._mailboxes[receiver] = _Mailbox()
             self.tasks.create_task(self._serve_mailbox(receiver))
         mailbox = self._mailboxes[receiver]
+        if mailbox.compute_retry_delay() > REOPEN_DELAY_S:
+            mailbox.is_reopen_due.set()
         mailbox.messages[type(message)], mailbox.filled_at_s = message, time.monotonic()
         mailbox.has_messages.set()
 
@@ -105,7 +108,7 @@ class ShareTransport:
             mailbox.is_reopen_due.clear()
             source = partial(self._generate_envelopes, mailbox)
             await self._context.open_channel(node).send_stream(header, source)
-            await wait_for_event(mailbox.is_reopen_due, REOPEN_DELAY_S)
+            await wait_for_event(mailbox.is_reopen_due, mailbox.compute_retry_delay())
             await self._reload_address(node)
         del self._mailboxes[receiver]
 
@@ -120,6 +123,9 @@ class _Mailbox:
         self.has_messages = asyncio.Event()
         self.is_reopen_due = asyncio.Event()
         self.filled_at_s = 0.0  # on the monotonic clock
+
+    def compute_retry_delay(self) -> float:
+        return max(RETRY_DELAY_FRACTION * (time.monotonic() - self.filled_at_s), REOPEN_DELAY_S)
 
     def take_message(self) -> ShareMessage:
         message = self.messages.pop(next(iter(self.messages)))
