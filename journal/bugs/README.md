@@ -293,6 +293,7 @@
 - [The lowest peak ignored drains](lowest-peak-ignores-drains.md)
 - [Lowest peak misses small link](lowest-peak-misses-small-link.md)
 - [Megabytes read as bytes](megabytes-read-as-bytes.md)
+- [A router with a valid plan admitted nothing for 12 s behind a large cut](member-held-behind-a-large-cut.md)
 - [The central baseline carried the traffic of stopped routers](merged-states-raise-baseline.md)
 - [`chown`, `chmod` or a hard link cost a router its plan](metadata-change-discards-plan.md)
 - [A migration silently removed a circuit from its group](migration-drops-circuit-from-group.md)
