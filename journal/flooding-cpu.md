@@ -52,6 +52,21 @@ With the root of the tree paused and undetected, the slowest of 50 resets reache
 
 Three changes were not measured alone. A router's hellos share one timer. A hello without news no longer makes the next poll advance the core. And the heal of the last down link is merged without the quiet time, which is 0.1 s, or up to 3 s under overload.
 
+### On processes
+
+These are single profiles of `fleet`'s return on 32 cores. The second machine was idle, and other parts changed at the same time, so they do not show this work alone.
+
+| CPU s of all routers | 41c96333, first 90 s | 7e4a13cf, the whole return of 27 s | 50174b84, a return with a loan revocation |
+| --- | --- | --- | --- |
+| Decoding updates | 223 | 39 | 109 |
+| Encoding them | 185 | 9 | 24 |
+| Receiving advertisements | 135 | 36 | 77 |
+| Merging | 56 | 16 | 29 |
+| Everything | 2,216 | 769 | 1,030 |
+
+The second profile also showed the search for half-healed links, at 40 s of an outage's 399. It now runs only if a batch changes some router's down links.
+A loan revocation remains the hard case: each of 1,000 routers advertises twice, and that return took over 60 s.
+
 ### Why a copy may be overtaken
 
 Flooding keeps causal order because an update carries the whole backlog. A copy is still sent only with the whole backlog, so it overtakes nothing. But later advertisements may now overtake it.
