@@ -3,9 +3,11 @@
 import numpy as np
 import pytest
 
+from geltrun.router.shares import agent
 from geltrun.router.shares.agent import ShareAgent
 from tests.router.shares.test_reactions import (
     LOAN_AT_S,
+    TOPOLOGY,
     provision_ring,
     restart_router,
     start_loan,
@@ -62,3 +64,30 @@ def test_a_restart_among_overloaded_routers_revokes_nothing():
     set_overloaded(ring, True)
     ring.run_until(LOAN_AT_S + 10)
     assert not ring.cluster.routers[1].synchronizer.database.revocations
+
+
+def test_an_overloaded_minority_leaves_the_floor_by_a_cut_four_times_as_late():
+    ring, routers = start_loan(), [1, 2]
+    for router in range(6):
+        ring.cluster.stop_router(router)
+    for router in routers:
+        ring.cluster.start_router(router)
+        ring.cluster.routers[router].sequencer.is_overloaded = True
+    for delay_s, has_grants in (12, False), (17, True):
+        ring.run_until(LOAN_AT_S + delay_s)
+        assert ring.get_granted_share(1)[np.isin(TOPOLOGY.arc_tail, routers)].all() == has_grants
+    assert not ring.cluster.routers[1].synchronizer.database.revocations
+
+
+@pytest.mark.parametrize(("min_group_size", "is_deferred"), [(3, True), (4, False)])
+def test_a_group_that_restarts_without_share_messages_revokes_later(
+    monkeypatch, min_group_size, is_deferred
+):
+    monkeypatch.setattr(agent, "MIN_GROUP_SIZE", min_group_size)
+    ring = start_loan(lambda *_: True)
+    for router in 0, 2, 4:
+        restart_router(ring, router)
+    for delay_s, is_revoked in (10, not is_deferred), (17, True):
+        ring.run_until(LOAN_AT_S + delay_s)
+        assert bool(ring.cluster.routers[1].synchronizer.database.revocations) == is_revoked
+        assert ring.get_granted_share(2).all() == is_revoked

@@ -34,7 +34,7 @@ from geltrun.model.shares import (
 )
 from geltrun.router.shares.cuts import CutHistory
 from geltrun.router.shares.flooded import FloodedValues
-from geltrun.router.shares.floor import FloorFallback
+from geltrun.router.shares.floor import MIN_GROUP_SIZE, FloorFallback
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.inputs import ShareInputs
 from geltrun.router.shares.membership import Membership
@@ -43,7 +43,7 @@ from geltrun.router.shares.relay import Relay
 from geltrun.router.shares.reporting import ReportSchedule
 from geltrun.router.shares.resets import ResetHistory, find_new_routers
 from geltrun.router.shares.revocation import RevocationState
-from geltrun.router.shares.timing import ShareTiming
+from geltrun.router.shares.timing import DETECTION_BOUND_S, ShareTiming
 from geltrun.router.shares.view import ShareConfig, build_view, sort_relay_candidates
 from geltrun.te.shares.jobs import BidJob, BidResult
 
@@ -83,6 +83,7 @@ class ShareAgent:
         self._view = build_view(*self._view_key)
         self._request: GrantRequest | None = None  # since the floor's last start
         self._floor_at_s = now_s  # the time of that start
+        self._minority_size = 0  # of the largest that it was in at a start of the present floor
         self._probe: GrantRequest | None = None  # since a failure that no share message follows
         self._probed_links: frozenset[int] = frozenset()  # those that were down before it
         self._confirmed_cut_id = 0  # by this router
@@ -132,6 +133,8 @@ class ShareAgent:
         """Return the messages for other routers. Those between its own roles take no time."""
         remote: list[Envelope] = []
         self._cuts.set_overloaded(self.is_overloaded)
+        if self._relay:
+            self._relay.lending.is_overloaded = self.is_overloaded
         while now_s >= self.get_protocol_deadline():
             for receiver, message in self._run_protocol(now_s):
                 if receiver == self._config.router:
@@ -235,6 +238,8 @@ class ShareAgent:
         self._update_view(now_s)
         if has_resets:
             self._apply_resets(previous.resets, now_s)
+        if inputs.is_synchronized > previous.is_synchronized and not previous_view.has_majority:
+            self._floor_at_s = now_s  # Its links were held down, so no grant could have arrived.
         if is_changed:
             self._reports.is_urgent = True
             self._resets.set_intent(inputs.intent_records)
@@ -348,6 +353,9 @@ class ShareAgent:
             was_reachable = resize_with_zeros(previous.is_reachable, len(view.is_reachable))
             is_started |= self._held.is_on_floor & (view.is_reachable > was_reachable)
         if is_started.any():
+            self._minority_size *= self._request is not None
+            if not previous.has_majority:
+                self._minority_size = max(self._minority_size, len(previous.ranking))
             self._start_floor(is_started, now_s)
         cut_id = cuts.get_confirmed_id(topology, self._inputs.own_down_links)
         self._reports.is_urgent |= cut_id not in (0, self._confirmed_cut_id)
@@ -399,24 +407,33 @@ class ShareAgent:
             partial(self._held.build_copy, is_reachable=view.is_reachable, now_s=now_s),
             now_s,
         )
-        arguments = self._find_responder(router) is not None, self.is_overloaded, now_s
+        is_slow = self.is_overloaded or self._is_in_group()
+        arguments = self._find_responder(router) is not None, is_slow, now_s
         fallback.flood_request(*arguments)
         # Only an advertised revocation is released, and ``revoked_until_s`` can be later.
         is_limited = self._held.find_limited_owners(self._revocation.advertisement.until_s, now_s)
         is_on_floor = (is_limited & self._find_limited_owners(now_s)).any()
-        is_stalled = fallback.is_stalled(self.is_overloaded, now_s) and (is_on_floor or self._probe)
+        is_stalled = fallback.is_stalled(is_slow, now_s) and (is_on_floor or self._probe)
         # A router without live links sends nothing, and its revocation would end all loans later.
         if is_stalled and np.count_nonzero(view.is_reachable) > 1:
             # Restarted owners await the unreachable routers.
             if is_on_floor and self._relay_router == router and self._cuts.write_at_s < math.inf:
                 # The cut of a minority puts all other routers on the floor of its arcs.
-                if self._cuts.has_majority() or not self.is_overloaded:
+                if view.has_majority or not is_slow or fallback.is_overdue(True, now_s):
                     self._cuts.write_cut(self._config.network.topology, now_s)
             elif fallback.is_revocation_due(*arguments):
                 logger.warning("the slice gets no grants; revoking all loans")
                 self._probe, self._shares_change_at_s = None, now_s
                 self._revocation.revoke_loans(now_s + timing.floor_lease_s)
         self._update_advertisements(now_s)
+
+    def _is_in_group(self) -> bool:
+        """Return whether it is on the floor after a restart or a heal of many routers."""
+        if not self._request:
+            return False
+        min_time_s = self._floor_at_s - DETECTION_BOUND_S
+        reset_count = sum(each.time_s > min_time_s for each in self._inputs.resets.values())
+        return max(reset_count, self._minority_size) >= MIN_GROUP_SIZE
 
     def _needs_loans_back(self) -> bool:
         """Return whether it is a relay that has lent, and that another router could answer."""

@@ -64,7 +64,7 @@ class CutHistory:
         self._resets: Mapping[int, GrantReset] = {}
         self._inputs: object = None  # of the last ``update_cuts``
         self._rank = 0  # among the reachable routers
-        self._timeout_factor = 1
+        self._has_majority, self._timeout_factor = True, 1
 
     def update_cuts(
         self, topology: Topology, view: NetworkView, resets: Mapping[int, GrantReset], now_s: float
@@ -94,6 +94,7 @@ class CutHistory:
         is_needed = len(view.ranking) > 1 and (is_awaited > is_reachable).any()
         self._needed_at_s = min(self._needed_at_s, now_s) if is_needed else math.inf
         self._rank = int(np.argmax(view.ranking == self._router))
+        self._has_majority = view.has_majority
         self._schedule_write()
         return is_excluding
 
@@ -102,9 +103,6 @@ class CutHistory:
         if (factor := OVERLOAD_FACTOR if is_overloaded else 1) != self._timeout_factor:
             self._timeout_factor = factor
             self._schedule_write()
-
-    def has_majority(self) -> bool:
-        return bool(2 * np.count_nonzero(self._is_reachable) > len(self._is_reachable))
 
     def write_cut(self, topology: Topology, now_s: float) -> None:
         """The time in its ID orders it after the cuts that a restart has made it forget."""
@@ -182,7 +180,7 @@ class CutHistory:
         needed_at_s, factor = self._needed_at_s, self._timeout_factor
         settled_at_s = min(self._returned_at_s + RETURN_DELAY_S, needed_at_s + MAX_RETURN_DELAY_S)
         write_at_s = max(needed_at_s + WRITE_DELAY_S, settled_at_s)
-        if not self.has_majority():
+        if not self._has_majority:
             write_at_s = max(write_at_s, self._failed_at_s + factor * DETECTION_BOUND_S)
         if self._rank:
             write_at_s = max(write_at_s, self._failed_at_s, self._returned_at_s)

@@ -19,6 +19,8 @@ REQUEST_TIMEOUT_S = 1.5  # it doubles with each flooded request after the third
 REVOCATION_TIMEOUT_S = 3.0
 # A router that is short of CPU time expects late messages, and waits this many times as long.
 OVERLOAD_FACTOR = 4
+# So does one of this many that return together. Their floods and revocations delay them further.
+MIN_GROUP_SIZE = 16
 # While link state changes, routers are still returning, and grants are expected to be late.
 QUIET_TIME_S = 1.5
 _MIN_ANSWER_INTERVAL_S = _CHECK_INTERVAL_S = 0.5
@@ -99,9 +101,12 @@ class FloorFallback:
         quiet_s = QUIET_TIME_S * (OVERLOAD_FACTOR if is_overloaded else 1)
         return now_s >= max(self.link_state_at_s, self._since_s) + quiet_s
 
+    def is_overdue(self, is_overloaded: bool, now_s: float) -> bool:
+        return now_s >= self._get_revocation_time(is_overloaded)
+
     def is_revocation_due(self, has_responder: bool, is_overloaded: bool, now_s: float) -> bool:
         is_answered = self._is_flooded_copy_received or not has_responder
-        return is_answered and now_s >= self._get_revocation_time(is_overloaded)
+        return is_answered and self.is_overdue(is_overloaded, now_s)
 
     def _get_revocation_time(self, is_overloaded: bool) -> float:
         """Each change defers it, as it does the request, but at most to an overloaded router's."""

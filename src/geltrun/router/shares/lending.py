@@ -14,6 +14,7 @@ from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.shares import SliceClaims
 from geltrun.router.shares.bids import MAX_QUIET_TIME_S, BidHistory
+from geltrun.router.shares.floor import OVERLOAD_FACTOR
 from geltrun.router.shares.link_reports import LinkReports
 from geltrun.router.shares.rounds import LATE_REPLY_FACTOR, MAX_REPLY_TIMEOUT_S
 from geltrun.router.shares.timing import MIN_BATCH_DELAY_S, ShareTiming
@@ -49,6 +50,8 @@ class SliceLending:
         self._job_relays, self._was_reachable = view.relays, view.is_reachable  # likewise
         self._unsolved_since_s = math.inf  # of the first change of links since then
         self._job_digest, self._is_job_requested = 0, False
+        self.is_overloaded = False  # set by the caller; link state and bids are then late
+        self._heard_members: set[int] = set()  # with or without rates
         self._member_rates: dict[int, FloatArray] = {}  # kept for a member that returns
         self._job: BidJob | None = None  # not yet taken
         self._running_since_s: float | None = None
@@ -77,6 +80,7 @@ class SliceLending:
         self._announced = self._list_requests()  # when the owners last got the bids
         self._published_digest = 0  # of the links of the solver's last published bid
         self._rate_root: FloatArray | None = None
+        self._job_gbps: FloatArray | None = None  # the rates of the last job
         self._bids = BidHistory(self._compute_reachable_capacity())
         self._frozen_root: FloatArray | None = None  # the rates at a freeze that this relay saw
         self._held_fraction = np.ones(network.slice_count)
@@ -107,8 +111,11 @@ class SliceLending:
         self._frozen_root = self._rate_root if is_frozen else None
         self._held_fraction[self._config.slice_index], self._is_send_due = 1.0, True
 
-    def record_rates(self, router: int, rate_gbps: FloatArray, now_s: float) -> None:
+    def record_rates(self, router: int, rate_gbps: FloatArray | None, now_s: float) -> None:
         """Equal rates also renew the message, and start the check of the shares in force."""
+        self._heard_members.add(router)
+        if rate_gbps is None:
+            return
         is_due = now_s > self._rates_sent_at_s + 0.5 * self._timing.renewal_interval_s
         if is_due or not np.array_equal(rate_gbps, self._member_rates.get(router, ())):
             self._rates_at_s = min(self._rates_at_s, now_s + self._timing.reading_delay_s)
@@ -242,10 +249,14 @@ class SliceLending:
         )
         return has_request and any(self._digests[e] and e not in bidders for e in lenders)
 
-    def compute_answer_timeout(self) -> float:
-        """Return how long a bid waits for those that answer it."""
-        timeout_s = min(LATE_REPLY_FACTOR * self._bids.solve_s, self._timing.renewal_interval_s)
-        return max(timeout_s, MAX_REPLY_TIMEOUT_S)
+    def compute_answer_deadline(self, requested_at_s: float) -> float:
+        """Return until when a bid waits for those that answer it, or that are for later links."""
+        max_wait_s = self._timing.renewal_interval_s
+        timeout_s = max(
+            LATE_REPLY_FACTOR * self._bids.solve_s, self._scale_timeout(MAX_REPLY_TIMEOUT_S)
+        )
+        start_s = max(requested_at_s, self._links_changed_at_s)
+        return min(start_s + timeout_s, requested_at_s + max_wait_s)
 
     def get_next_deadline(self) -> float:
         is_due = self._is_send_due and self._rate_root is not None
@@ -323,7 +334,10 @@ class SliceLending:
         if is_complete and self._link_reports.find_disputed_links() <= self._disputed_links:
             return -math.inf
         end_s = self._unsolved_since_s + self._timing.renewal_interval_s
-        return min(self._links_changed_at_s + MAX_QUIET_TIME_S, end_s)
+        return min(self._links_changed_at_s + self._scale_timeout(MAX_QUIET_TIME_S), end_s)
+
+    def _scale_timeout(self, timeout_s: float) -> float:
+        return timeout_s * (OVERLOAD_FACTOR if self.is_overloaded else 1)
 
     def _is_return_incomplete(self) -> bool:
         """A transfer would then end after the lenders' step, and more routers may follow."""
@@ -335,8 +349,11 @@ class SliceLending:
         network, self._rates_at_s = self._config.network, math.inf
         if not self._member_rates:
             return
-        has_all_rates = self._member_rates.keys() >= set(self._find_reachable_members())
-        if not has_all_rates and now_s < self._started_at_s + START_TIMEOUT_S:
+        missing_routers = self._find_reachable_members() - self._member_rates.keys()
+        # Each member first connects to a new relay. Incomplete rates cost all relays a solve.
+        are_heard = self._heard_members >= missing_routers
+        timeout_s = START_TIMEOUT_S if are_heard else MAX_REPLY_TIMEOUT_S
+        if missing_routers and now_s < self._started_at_s + timeout_s:
             self._rates_at_s = now_s + self._timing.batch_delay_s
             return
         routers, site_count = (
@@ -366,6 +383,10 @@ class SliceLending:
         for index in np.flatnonzero(has_rates).tolist():
             root = self._claims[index].rate_root if index in self._claims else own_root
             rate_gbps[:, config.network.router_slice == index] = _square(root)
+        if self._job_gbps is not None:  # Other relays may hear of a return before this one.
+            rate_gbps[:, ~view.is_reachable] = self._job_gbps[:, ~view.is_reachable]
+            rate_gbps *= has_rates[config.network.router_slice, None]
+        self._job_gbps = rate_gbps
         constraints = config.network.build_path_constraints(view.link_state)
         traffic = NetworkTraffic(rate_gbps, view.active_gbps, constraints, is_pooled)
         granted_share = np.where(granted_share > 0, granted_share, config.own_share)

@@ -55,7 +55,7 @@ class Relay:
         self._bidders: set[int] = set()  # the slices with a bid that the owners lack
         self._publish_at_s = self._publish_by_s = math.inf  # the latter while it is solving
         self._is_solving = False
-        self._answer_by_s = math.inf  # the end of the wait for the bids that answer one of those
+        self._requested_at_s = math.inf  # of the first of those that needs the others' bids
         self._has_published: dict[int, bool] = {}  # by slice, in its reports since the last updates
         self._may_extend_round = False  # once, for the bids of one request
         self._claim: FloatArray | None = None
@@ -103,7 +103,7 @@ class Relay:
                 slice_index, False
             )
             if message.has_new_bids and self._bidders:
-                self._publish_at_s = self._publish_by_s = self._answer_by_s = -math.inf
+                self._publish_at_s = self._publish_by_s = self._requested_at_s = -math.inf
             return
         if tables.merge_member_report(message, max_time_s) or message.is_urgent:
             rounds.record_news(now_s)
@@ -111,8 +111,7 @@ class Relay:
             rounds.record_member_renewal(now_s)
         is_reply = message.answered_at_s >= rounds.members.started_at_s
         rounds.members.record_message(sender, is_reply, now_s)
-        if message.rate_gbps is not None:
-            self.lending.record_rates(sender, message.rate_gbps, now_s)
+        self.lending.record_rates(sender, message.rate_gbps, now_s)
 
     def take_job(self, now_s: float) -> BidJob | None:
         if job := self.lending.take_job():
@@ -169,8 +168,7 @@ class Relay:
         self._publish_at_s = min(self._publish_at_s, now_s + delay_s)
         self._publish_by_s = min(self._publish_by_s, now_s + MAX_REPLY_TIMEOUT_S)
         if self.lending.needs_answers(slice_index):
-            timeout_s, self._may_extend_round = self.lending.compute_answer_timeout(), True
-            self._answer_by_s = min(self._answer_by_s, now_s + timeout_s)
+            self._requested_at_s, self._may_extend_round = min(self._requested_at_s, now_s), True
 
     def _align_publication(self, now_s: float) -> None:
         """A relay that had reported before it heard of the bids would split their transfer."""
@@ -182,8 +180,8 @@ class Relay:
 
     def _get_publication_time(self) -> float:
         publish_at_s = self._publish_by_s if self._is_solving else self._publish_at_s
-        if self._answer_by_s < math.inf and self.lending.awaits_bids(self._bidders):
-            publish_at_s = self._answer_by_s
+        if self._requested_at_s < math.inf and self.lending.awaits_bids(self._bidders):
+            publish_at_s = self.lending.compute_answer_deadline(self._requested_at_s)
         is_ready = self._rounds.can_publish or publish_at_s == -math.inf
         return max(publish_at_s, self._rounds.get_ready_time()) if is_ready else math.inf
 
@@ -194,7 +192,7 @@ class Relay:
         rounds, view, tables = self._rounds, self._view, self._tables
         if has_new_bids := now_s >= self._get_publication_time():
             self._bidders, self._publish_at_s, self._publish_by_s = set(), math.inf, math.inf
-            self._answer_by_s = math.inf
+            self._requested_at_s = math.inf
             self.lending.record_publication()
             self._claim = self.lending.get_claims()
             rounds.record_publication(now_s)

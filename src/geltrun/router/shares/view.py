@@ -85,6 +85,10 @@ class NetworkView:
     cut: Cut | None = None  # the newest intact one; see ``cuts``
 
     @property
+    def has_majority(self) -> bool:
+        return 2 * len(self.ranking) > len(self.is_reachable)
+
+    @property
     def needs_cut(self) -> bool:
         """Whether routers are unreachable, and their slices can therefore acknowledge nothing."""
         return not (self.cut or self.is_reachable.all())
