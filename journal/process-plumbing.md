@@ -49,7 +49,7 @@ Not measured alone:
   within the noise, and the p99 was 1.85 s instead of 1.16 s.
 - **Filling the holes of the fork server's heap,** against copies of its pages. They are only 0.3 of 25 MB.
 - **Delaying the log's writes** would halve that thread again, but most killed routers would then leave an incomplete log. Not built.
-- **Skipping the publication of an idle poll** would save about 5% of a router's time. The core does not say whether it has changed, and a missed change leaves the data plane stale. Not built.
+- **Skipping the publication of an idle poll** would save about 5% of a router's time. The core does not say whether it has changed, and a missed change leaves the data plane stale. It was [built later](router-step-costs.md#the-idle-poll).
 
 A sample of the machine code has 69% in the interpreter, 12% in the kernel and 8% in numpy. What remains is the number of messages and timers of each protocol.
 

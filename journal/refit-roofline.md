@@ -72,7 +72,7 @@ A router never compiles: `simulate` and `run` do, once, for 20 s.
 
 - With numba's own optimization of each function, and a chain of wrappers per argument, the compilation took 65 s. One pass over the whole program takes 17 to 20.
 - `np.where` with a scalar allocates lists in numba, hence `replace_values`. The compiler refuses any symbol outside the C library, which found this.
-- Bounds checks cost nothing measurable, so they are on.
+- Bounds checks seemed to cost nothing. They were 15% of a fit, so the passes over the hops now [check once per call](router-step-costs.md).
 - The first version cached the arrays' addresses, which a deep copy would have kept.
 - The two ways differ by rounding. With classes that can move a flow to another path of its policy, so a simulation loads the code before its first step.
 - Validation is not compiled. It took 0.6 ms per plan, and the second phase now skips the policies.
