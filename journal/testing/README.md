@@ -52,3 +52,4 @@
 - [A second test of restored routers, gRPC's window and the upgrade to 0.7.0](second-test-of-restores-and-upgrades.md)
 - [Cached counters, undrains, idle plans and bids, after their second fixes](second-test-of-counters-undrains-and-bids.md)
 - [A second reading of the share protocol's speed-ups](second-reading-of-the-share-speed-ups.md)
+- [A second reading of the faster solves and emulated renewals](the-solver-and-data-plane-speed-ups.md)
