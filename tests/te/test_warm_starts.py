@@ -15,7 +15,7 @@ from geltrun.te.planner import Planner
 from geltrun.te.shares.allocation import ShareAllocator
 from geltrun.te.shares.flows import FlowSolver
 from geltrun.te.shares.jobs import NetworkTraffic
-from geltrun.te.warm_starts import has_outage_ended
+from geltrun.te.warm_starts import WarmStarts
 from tests.te.test_planner import DEMO, DEMO_SITES, LADDER, build_config, build_estimate
 from tests.topologies import build_topology
 
@@ -23,13 +23,22 @@ OUTAGE_LINKS = [link for site in DEMO_SITES[::4] for link in DEMO.topology.find_
 
 
 @pytest.mark.parametrize(
-    ("failed_count", "returned_count", "expected"),
-    [(40, 40, True), (40, 20, True), (40, 7, False), (40, 0, False), (4, 4, False)],
+    ("down_counts", "expected"),
+    [
+        ([0, 40, 40, 0], 0),
+        ([0, 40, 20], 0),
+        ([0, 40, 33], 1),  # most of the outage lasts
+        ([0, 4, 0], 1),  # no outage
+        ([0, 4, 8, 40, 0], 0),  # it began with a small failure
+        ([0, 4, 4, 40, 4], 2),  # the small failure lasts
+        ([0, 40, 3, 0], 2),
+    ],
 )
-def test_an_outage_ends_when_enough_of_many_arcs_return(failed_count, returned_count, expected):
-    arcs = np.arange(100)
-    during = arcs >= failed_count
-    assert has_outage_ended(arcs >= 0, during, during | (arcs < returned_count)) == expected
+def test_a_solve_starts_from_the_last_solution_unless_an_outage_has_ended(down_counts, expected):
+    starts, arcs = WarmStarts(), np.arange(100)
+    for index, count in enumerate(down_counts[:-1]):
+        starts = starts.add_solution(arcs >= count, index)
+    assert starts.select_solution(arcs >= down_counts[-1]) == expected
 
 
 def test_the_plans_after_an_outage_do_not_depend_on_those_during_it():
@@ -84,6 +93,16 @@ def test_a_relay_solves_for_the_guarantee_only_around_a_loss(monkeypatch):
         assert bid[0, 1, 4] > 0.399
         counts.append(len(calls))
     assert counts == [0, 2, 4, 4]
+
+
+def test_the_guarantee_holds_on_a_link_whose_loss_is_negligible_for_both_slices():
+    """Both slices send 100,000 Gbps to site 2, and small rates over 10 Gbps to site 3."""
+    topology = build_topology([(0, 2, 2e5, 4), (1, 2, 2e5, 4), (2, 3, 10, 4)])
+    network, rate_gbps = Network(topology, 2, np.arange(4) % 2, 4, 4), np.zeros((4, 4))
+    rate_gbps[:2, 2], rate_gbps[:2, 3] = 1e5, (9, 4)
+    allocator = ShareAllocator(network, np.full((2, topology.arc_count), 0.5))
+    bid = allocator.solve_network(build_traffic(network, rate_gbps)).bid
+    assert bid[0, :, 4] == pytest.approx([0.6, 0.4], abs=0.03)
 
 
 def test_unreachable_traffic_causes_no_joint_solve(monkeypatch):

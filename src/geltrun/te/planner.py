@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, take_matches
+from geltrun.model.arrays import FloatArray, take_matches
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.limits import PREFERRED_PATHS_PER_POLICY
 from geltrun.model.link_state import INTACT_LINK_STATE, LinkState
@@ -27,13 +27,12 @@ from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSetting
 from geltrun.te.policies import build_policy_tables
 from geltrun.te.policy_paths import PolicyPaths
 from geltrun.te.slice_routing import HeadendState, SliceRouting, route_slice
-from geltrun.te.warm_starts import has_outage_ended
+from geltrun.te.warm_starts import WarmStarts
 
 __all__ = ["Planner", "PlanningError", "SliceRouting"]
 
 
 class _WarmStart(NamedTuple):
-    is_live: BoolArray  # [arc]
     selection: PolicyPaths | None
     headends: dict[int, HeadendState]
 
@@ -57,9 +56,8 @@ class Planner:
         self._settings = settings
         self._network_solution: FlowSolution | None = None
         self._path_inputs: tuple[object, ...] = ()  # that determined its paths
-        self._selection: PolicyPaths | None = None
         self._headends: dict[int, HeadendState] = {}
-        self._widest: _WarmStart | None = None  # the latest with the most live arcs
+        self._starts: WarmStarts[_WarmStart] = WarmStarts()
 
     def compute_routings(
         self,
@@ -91,7 +89,7 @@ class Planner:
                 },
             )
         is_live = capacity_gbps > 0
-        previous, headends = self._select_start(is_live)
+        start = self._starts.select_solution(is_live) or _WarmStart(None, {})
         result = route_slice(
             self._network,
             estimate,
@@ -100,26 +98,15 @@ class Planner:
             available_share,
             routers,
             constraints=constraints,
-            previous=previous,
-            headends=headends,
+            previous=start.selection,
+            headends=self._headends | start.headends,
             settings=self._settings,
         )
-        self._selection, self._headends = result.selection, self._headends | result.headends
-        if self._widest is None or is_live.sum() >= self._widest.is_live.sum():
-            self._widest = _WarmStart(is_live, self._selection, self._headends)
+        self._headends = self._headends | result.headends
+        self._starts = self._starts.add_solution(
+            is_live, _WarmStart(result.selection, self._headends)
+        )
         return result
-
-    def _select_start(
-        self, is_live: BoolArray
-    ) -> tuple[PolicyPaths | None, dict[int, HeadendState]]:
-        """When an outage ends, the plans from before it have the paths over the returning links."""
-        widest, last = self._widest, self._selection
-        if not (widest and last):
-            return last, self._headends
-        was_live = last.allocation.finder.capacity_gbps > 0
-        if not has_outage_ended(widest.is_live, was_live, is_live):
-            return last, self._headends
-        return widest.selection, self._headends | widest.headends
 
     def solve_network(
         self,

@@ -30,6 +30,7 @@ from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, MIN_SHARE_FRACTION, S
 
 # The gap is that of a controller's solve. New paths gain under a fourth of their estimate.
 _GUARANTEE_TOLERANCES = Tolerances(3e-3, 1.2e-2)
+_MIN_PAIR_LOSS = 5e-3  # of its rate in a class; less is a residual of the solver
 
 
 class NetworkBids(NamedTuple):
@@ -133,10 +134,10 @@ class ShareAllocator:
 
         settings, later = self.settings, [*range(2, len(stages))]
         # The guarantee only decides who loses traffic, and its solves cost more than all others.
-        if self._has_loss or self._has_slice_with_loss(solve_stage(0), stages[0]):
+        if self._has_loss or _has_limited_pair(solve_stage(0), stages[0]):
             static_gbps[:] = self._compute_static_rates(stages[0], traffic)
             solve_stage.cache_clear()
-            self._has_loss = self._has_slice_with_loss(solve_stage(0), stages[0])
+            self._has_loss = _has_limited_pair(solve_stage(0), stages[0])
         flows = _limit_cost(solve_stage(0), solve_stage, stages[1], [1], settings.priority_budget)
         for gbps in stages[2:]:  # A pair with drops may well need all that is left to it.
             gbps += (rate_gbps - np.maximum(gbps, flows.carried_gbps[:-1])).clip(min=0)
@@ -151,15 +152,6 @@ class ShareAllocator:
         if np.array_equal(stages[0], rate_gbps):  # Without margins, the first limit is tighter.
             return flows
         return _limit_cost(flows, solve_stage, rate_gbps, later, settings.expected_budget, True)
-
-    def _has_slice_with_loss(self, flows: Flows, rate_gbps: FloatArray) -> bool:
-        """Return whether a slice loses more of any class than the solver's tolerance."""
-        rate_gbps = rate_gbps * flows.has_path
-        lost_gbps, offered_gbps = (
-            each.reshape(len(each), len(self._is_member.T), -1).sum(axis=2) @ self._is_member.T
-            for each in (rate_gbps - flows.carried_gbps[:-1], rate_gbps)
-        )
-        return bool((lost_gbps > GAP_TOLERANCE * offered_gbps).any())
 
     def _compute_static_rates(self, rate_gbps: FloatArray, traffic: NetworkTraffic) -> FloatArray:
         """Return the part of ``rate_gbps`` that the pooled slices' provisioned shares carry."""
@@ -249,6 +241,11 @@ class ShareAllocator:
             factors = factor * max(min_value / value, 1), first_factor, 1, settings.margin_value
             tiers += [Tier(f * value, row, w) for f, w in zip(factors, widths_gbps, strict=True)]
         return tiers
+
+
+def _has_limited_pair(flows: Flows, rate_gbps: FloatArray) -> bool:
+    is_limited = flows.carried_gbps[:-1] < (1 - _MIN_PAIR_LOSS) * rate_gbps
+    return bool((is_limited & flows.has_path).any())
 
 
 def _limit_cost(

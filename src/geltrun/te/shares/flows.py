@@ -33,7 +33,7 @@ from geltrun.te.latency import compute_latency_cost
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.shares.jobs import NetworkTraffic
 from geltrun.te.shares.settings import ShareRuleSettings
-from geltrun.te.warm_starts import has_outage_ended
+from geltrun.te.warm_starts import WarmStarts
 
 GAP_TOLERANCE = 5e-4  # of the offered traffic
 _MAX_SWEEP_COUNT = 200
@@ -109,7 +109,6 @@ class Flows(NamedTuple):
 class _WarmStart(NamedTuple):
     solution: FlowSolution
     demand_index: IntArray  # of its demands among all of the solver's
-    is_live: BoolArray  # [arc]
 
 
 class FlowSolver:
@@ -135,12 +134,12 @@ class FlowSolver:
         max_hop_count = min(network.max_segment_depth, network.topology.router_count - 1)
         self._unit_value = 1 + settings.link_penalty * max_hop_count / 2
         self._tolerances = tolerances
-        self._starts: list[_WarmStart] = []  # the latest with the most live arcs, and the last
+        self._starts: WarmStarts[_WarmStart] = WarmStarts()
 
     @property
     def solution(self) -> FlowSolution | None:
         """The last one. It has only the demands with a rate."""
-        return self._starts[-1].solution if self._starts else None
+        return self._starts.last[1].solution if self._starts.last else None
 
     def compute_curvature(self, limit_gbps: FloatArray) -> FloatArray:
         return self._settings.link_penalty / np.where(limit_gbps > 0, limit_gbps, np.inf)
@@ -178,8 +177,8 @@ class FlowSolver:
         settings = SolverSettings(gap, _MAX_SWEEP_COUNT, max(inflation, 1.0), gap / 2)
         start = previous and replace(previous, problem=problem, flow_gbps=flow_gbps)
         solution = solve_flows(problem, start, settings, search.find_paths, _MAX_PATH_ROUND_COUNT)
-        wider = [each for each in self._starts[:1] if each.is_live.sum() > is_live.sum()]
-        self._starts, paths = [*wider, _WarmStart(solution, index, is_live)], solution.problem.paths
+        self._starts = self._starts.add_solution(is_live, _WarmStart(solution, index))
+        paths = solution.problem.paths
         is_listed = (solution.flow_gbps > 0) | (np.diff(paths.path_demand, prepend=-1) > 0)
         paths, flow_gbps = paths.select_paths(is_listed), solution.flow_gbps[is_listed]
         total_gbps = paths.sum_by_demand(flow_gbps)
@@ -198,19 +197,14 @@ class FlowSolver:
 
     def copy_solution(self, other: "FlowSolver") -> None:
         """Start the next solve from the last one of ``other``, which has the same demands."""
-        self._starts = other._starts[-1:]
+        self._starts = WarmStarts(other._starts.last, other._starts.last)
 
     def _select_start(
         self, is_live: BoolArray, index: IntArray
     ) -> tuple[FlowSolution | None, IntArray]:
-        """Return a solution, and each of its demands' position in ``index``, or -1.
-
-        When links return, the solution from before their failure has the paths over them.
-        """
-        if not self._starts:
+        """Return a solution, and each of its demands' position in ``index``, or -1."""
+        if not (start := self._starts.select_solution(is_live)):
             return None, index[:0]
-        widest, last = self._starts[0], self._starts[-1]
-        start = widest if has_outage_ended(widest.is_live, last.is_live, is_live) else last
         position = np.full(len(self._demands.source), -1)
         position[index] = np.arange(len(index))
         return start.solution, position.take(start.demand_index)
