@@ -18,6 +18,7 @@ A return also restarted any revocation in progress, which each cycle repeats. So
 | The reply of a returning router does not postpone the votes | It changes only when requests are sent |
 | A router that returns before the announcement joins as a member. Afterwards it must store the generation, and then votes like a revoked one | It was sent no request to join, so the generation stops it. The revocation ends only when every connected router has stored it, as before |
 | A revoked router that has had no plan may fall silent again without a campaign | The table still holds nothing for it |
+| A new cycle restarts a revocation only if it has been announced | The generation's end and the votes date from the announcement |
 | In a slice with standbys, a majority's generation has the ID of one cycle later | Safety does not depend on which generation is the later one |
 
 The last change is for heals. The standby of the smaller side had usually campaigned last, so its generation stopped the larger side: 10 routers stopped 124, and that slice fell from 44 to 3 Tbps for 3 s.
@@ -32,7 +33,7 @@ A scripted slice of 15 routers with round trips of 0.5 s, in which one router re
 | 7 | 4.9; 6.2 | 3.5; 4.8 |
 | 13 | 6.2; 8.7 | 3.4; 4.4 |
 
-The time no longer grows with the number of routers. The other three changes have tests that count campaigns or stopped routers, and were not timed alone.
+The time no longer grows with the number of routers. The other changes have tests that count campaigns or stopped routers, and were not timed alone.
 
 ## What is left, and what was rejected
 

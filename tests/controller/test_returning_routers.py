@@ -15,6 +15,7 @@ from geltrun.model import outages
 from geltrun.model.events import PlanSent, RolloutFinished, RoutersRevoked
 from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId, Role
+from geltrun.model.settings import LEASE_CYCLES
 from tests.controller.scripted_cluster import (
     CONTROLLER,
     SETTINGS,
@@ -141,6 +142,21 @@ def test_a_router_that_stops_again_needs_a_further_revocation_only_after_a_plan(
     cluster.stop_router(6)
     run_seconds(cluster, 15)
     assert len(list_events(cluster, RoutersRevoked)) == 1 + has_plan
+    assert compute_used_share(cluster, SITES[:-1]) == pytest.approx(1)
+
+
+def test_a_new_cycle_restarts_no_revocation_that_has_yet_to_be_announced():
+    cluster = start_cluster(len(SITES))
+    cluster.environment.delays_s[CONTROLLER] = 0.4
+    cluster.run_until(SETTINGS.get_cycle_start(1) - 0.9)
+    cluster.stop_router(6)
+    run_seconds(cluster, 0.89)
+    controller = cluster.find_controller(CONTROLLER).core
+    election_id = controller.election_id
+    run_seconds(cluster, 20)
+    [revocation] = list_events(cluster, RoutersRevoked)
+    assert controller.election_id == election_id
+    assert revocation.until_s == SETTINGS.get_cycle_start(1 + LEASE_CYCLES)
     assert compute_used_share(cluster, SITES[:-1]) == pytest.approx(1)
 
 

@@ -201,6 +201,8 @@ class Election:
             return
         self._follow_migration()
         self._follow_returns()
+        if self._revoking_routers and self._generation.generation_id != self.election_id:
+            self._campaign_cycle = self._settings.get_cycle(now_s)  # The announcement dates it.
         if self._adopt_generation(now_s):
             self.start_term(now_s)
         elif self._is_revocation_due(now_s):
