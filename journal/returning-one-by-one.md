@@ -24,6 +24,9 @@ A return also restarted any revocation in progress, which each cycle repeats. So
 The last change is for heals. The standby of the smaller side had usually campaigned last, so its generation stopped the larger side: 10 routers stopped 124, and that slice fell from 44 to 3 Tbps for 3 s.
 Its price is that a forgotten generation can outrank a new one for a cycle, and that an instance which restarts during an outage needs a second campaign.
 
+The third change first kept every announced revocation going. An instance that had been paused then repeated an announcement that no router had accepted, and stopped a router that was long back.
+An existing test showed that. Such an announcement is now given up, as before.
+
 ## What they gain
 
 A scripted slice of 15 routers with round trips of 0.5 s, in which one router returns every 0.45 s. Seconds from a router's start to its acknowledged plan, as median and worst:

@@ -96,6 +96,7 @@ class Election:
         self._forgotten_at_s = self._heal_timeout_at_s = -math.inf
         self._generation_reported_at_s = -math.inf  # that of this election, by a connected router
         self._announced = Stamp()  # when this instance last announced one
+        self._announce_until_s = -math.inf  # until then a member accepts its first fence
         self.disconnected_routers: frozenset[int] = frozenset()  # see ``controller.monitor``
         self.revocable_at_s = -math.inf  # likewise
         self.revocation_due_at_s = -math.inf
@@ -200,7 +201,7 @@ class Election:
         if self.state is ElectionState.STANDBY:
             return
         self._follow_migration()
-        self._follow_returns()
+        self._follow_returns(now_s)
         if self._revoking_routers and self._generation.generation_id != self.election_id:
             self._campaign_cycle = self._settings.get_cycle(now_s)  # The announcement dates it.
         if self._adopt_generation(now_s):
@@ -274,19 +275,26 @@ class Election:
         min_round = max(self._highest_id >> NONCE_BITS, clock_round) + 1
         return min_round + (self._config.slice_index - min_round) % slice_count
 
-    def _follow_returns(self) -> None:
+    def _follow_returns(self, now_s: float) -> None:
         """A router that the generation has stopped needs no other one until it is sent a plan.
 
         While it starts, it can answer and fall silent in turn.
         """
         sessions, routers = self.sessions, self._revoking_routers
         self._revoked_routers = {s for s in self.disconnected_routers if sessions[s].holds_nothing}
-        if self._generation.generation_id == self.election_id:
+        returned_routers = routers - self.disconnected_routers
+        if self._generation.generation_id != self.election_id:
+            self._revoking_routers = routers - returned_routers
+            for router in returned_routers:
+                sessions[router].reset_fence()  # It joins as a member.
+        elif returned_routers and self._is_announcement_void(now_s):
+            self._revoking_routers = set()  # Repeating it would stop them.
+        else:
             self._revoking_routers = {s for s in routers if not sessions[s].has_had_plan}
-            return
-        for router in routers - self.disconnected_routers:
-            routers.remove(router)
-            sessions[router].reset_fence()  # It joins as a member.
+
+    def _is_announcement_void(self, now_s: float) -> bool:
+        is_stored = any(map(self._has_stored_generation, self.sessions))
+        return now_s >= self._announce_until_s and not is_stored
 
     def _follow_migration(self) -> None:
         """When it ends, the safe allowances grow, so the routers must report them again."""
@@ -402,6 +410,8 @@ class Election:
                 )
                 self._generation = self._reported_generation = generation
                 self._announced = self.take_stamp(now_s)
+                reported_at_s = max(e.status.clock_s for e in members.values() if e.status)
+                self._announce_until_s = reported_at_s + MAX_REPORT_AGE_S
             return
         is_stored = all(map(self._has_stored_generation, members))
         if is_stored and not self._link_state.may_reach(members, routers, self.election_id):
