@@ -332,3 +332,36 @@ def test_the_echoes_of_a_large_group_reach_a_distant_router_only_with_its_links(
         has_echo = bool(database.get_link_advertisement(15).generation_ids)
         assert has_echo == database.find_reachable_routers(75)[15]
     assert has_echo
+
+
+def start_first_of_revoked_chain(chain_length):
+    """Router 1 is the chain's end. Only its neighbour 0, the hub of the larger side, responds."""
+    chain = [(router, router + 1) for router in range(chain_length)]
+    spokes = [(0, router) for router in range(chain_length + 1, 3 * chain_length)]
+    topology = build_topology([(*ends, 100, 1) for ends in chain + spokes])
+    synchronizer = Synchronizer(topology, 1, ClusterSettings(), is_first_start=False)
+    synchronizer.is_member = False
+    synchronizer.set_cpu_slowdown(5.0)
+    generation = Generation(0, 1, 1000.0, tuple(range(1, chain_length + 1)))
+    synchronizer.merge_advertisements([generation, LinkAdvertisement(0, 1, (0,), (1,))])
+    synchronizer.advance(100.0)
+    synchronizer.record_response(0, LinkStateUpdate(clock_s=100.0), 0.0, 100.0)
+    return synchronizer
+
+
+@pytest.mark.parametrize(("chain_length", "is_awaited"), [(15, False), (16, True)])
+def test_on_scarce_cpus_the_first_router_of_a_large_group_awaits_the_others(
+    chain_length, is_awaited
+):
+    synchronizer = start_first_of_revoked_chain(chain_length)
+    synchronizer.advance(104.9)
+    assert synchronizer.is_starting == is_awaited
+
+
+def test_an_island_of_a_large_group_joins_only_after_the_timeout_for_echoes():
+    synchronizer = start_first_of_revoked_chain(16)
+    synchronizer.advance(105.0)
+    synchronizer.advance(116.9)
+    assert synchronizer.is_synchronized and not synchronizer.has_joined
+    synchronizer.advance(117.0)
+    assert synchronizer.has_joined

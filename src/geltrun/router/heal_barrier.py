@@ -12,7 +12,7 @@ from collections.abc import Collection
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray
+from geltrun.model.arrays import BoolArray, IntArray
 from geltrun.model.link_state import LinkStateDatabase
 
 MIN_BUNDLE_COUNT = 16  # The few changes of a smaller cut cost less than the further flood.
@@ -33,7 +33,7 @@ class HealBarrier:
 
         The wait also ends after ``timeout_s`` without another bundle, since the rest may stay down.
         """
-        is_crossing = self.find_crossing_arcs() if neighbours else None
+        is_crossing = self._find_crossing_arcs() if neighbours else None
         database, self.held_neighbours = self._database, set()
         if is_crossing is not None:
             far_ends = database.topology.arc_tail[is_crossing].tolist()
@@ -55,10 +55,18 @@ class HealBarrier:
         self._progressed_at_s = min(self._progressed_at_s, now_s)
         return min(self._progressed_at_s + timeout_s, self._began_at_s + max_wait_s)
 
-    def find_crossing_arcs(self) -> BoolArray | None:
-        """Return the arcs from the largest component to this router's, if they are a large cut."""
+    def count_detached_routers(self) -> int:
+        """Return how many routers are outside the largest component; 0 if this one is inside."""
+        sizes = np.bincount(component := self._find_components())
+        return 0 if component[self._router] == sizes.argmax() else int(sizes.sum() - sizes.max())
+
+    def _find_components(self) -> IntArray:
         topology, down_links = self._database.topology, self._database.link_state.down_links
-        component = topology.find_components(topology.find_connecting_arcs(down_links))
+        return topology.find_components(topology.find_connecting_arcs(down_links))
+
+    def _find_crossing_arcs(self) -> BoolArray | None:
+        """Return the arcs from the largest component to this router's, if they are a large cut."""
+        topology, component = self._database.topology, self._find_components()
         own, largest = component[self._router], np.bincount(component).argmax()
         if own == largest:
             return None

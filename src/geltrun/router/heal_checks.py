@@ -18,7 +18,7 @@ from collections.abc import Collection, Iterable, Mapping
 
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import Generation, LinkAdvertisement
-from geltrun.router.flooding import Backoff
+from geltrun.router.flooding import MIN_GROUP_ROUTER_COUNT, Backoff
 from geltrun.router.heal_barrier import HealBarrier
 from geltrun.router.liveness import MAX_HOLD_TIME_S
 
@@ -46,7 +46,7 @@ class HealChecks:
         self._returning_bundles: dict[int, frozenset[int]] = {}  # by neighbour
         self._is_in_group, self._started_at_s = False, -math.inf
         self._barrier = HealBarrier(router, database)
-        self._is_detached = False  # revoked, and still behind a large cut since its start
+        self._is_detached = False  # it has started in a large group, and is still cut off
 
     @property
     def is_returning(self) -> bool:
@@ -60,18 +60,19 @@ class HealChecks:
             n: links for n, links in bundles.items() if self._is_down(n, links)
         }
         self._started_at_s = now_s
-        self._is_detached = self._is_revoked(now_s)
+        self._is_detached = self.is_in_large_group(now_s)
         self._is_in_group = len(self._returning_bundles) < bundle_count
         links = frozenset[int]().union(*self._returning_bundles.values())
         self._down_links, self._probed_links = self._down_links | links, self._probed_links | links
 
+    def is_in_large_group(self, now_s: float) -> bool:
+        """Return whether it is revoked and cut off, like many others that may return too."""
+        is_revoked = self._is_revoked(now_s)
+        return is_revoked and self._barrier.count_detached_routers() >= MIN_GROUP_ROUTER_COUNT
+
     def lacks_echoes_of_group(self, is_starting: bool, now_s: float) -> bool:
         """Return whether it returns behind a large cut, with routers that have yet to echo."""
-        if not self._is_detached and not (
-            is_starting
-            and self._is_revoked(now_s)
-            and self._barrier.find_crossing_arcs() is not None
-        ):
+        if not (self._is_detached or (is_starting and self.is_in_large_group(now_s))):
             return False
         routers, _ = find_missing_echoes(self._database, self._router, now_s)
         return bool(self._database.find_reachable_routers(self._router)[routers].any())
@@ -161,7 +162,7 @@ class HealChecks:
     def _follow_cut(self, now_s: float) -> float:
         """Return until when the router awaits its group's links, as the other ends await echoes."""
         end_s = self._started_at_s + ECHO_TIMEOUT_S
-        if self._is_detached and (now_s >= end_s or self._barrier.find_crossing_arcs() is None):
+        if self._is_detached and (now_s >= end_s or not self._barrier.count_detached_routers()):
             self._is_detached = False
         return end_s if self._is_detached else math.inf
 

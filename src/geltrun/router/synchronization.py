@@ -489,7 +489,9 @@ class Synchronizer:
         if not self._heard_neighbours.isdisjoint(neighbours):
             return True
         revoked_routers = list_uninformed_routers(self.database, self.database.generations.values())
-        return self._is_group_start and not set(revoked_routers).isdisjoint(neighbours)
+        if set(revoked_routers).isdisjoint(neighbours):
+            return False
+        return self._is_group_start or self._heal_checks.is_in_large_group(self._responded_at_s)
 
     def _is_reported_down(self, neighbour: int) -> bool:
         """Whether a router has lost its bundle to ``neighbour``, and so runs without it."""
