@@ -74,3 +74,4 @@ Safety or a plan requires three quarters or more, and under 2% of the tables fol
 - A fit nearly always runs all 22 rounds, and half of its time is now the two passes over the hops per round. Fewer rounds [cost throughput](headend-fitting.md#thirty-rounds).
 - An idle poll still costs about 0.25 ms, a third of it in reading `/proc` for ten neighbours.
 - The rest is flat: the interpreter has 60% of the time during an outage, and no function of the step has more than 2%.
+- With varying traffic, the first 8 s of a cycle of 300 routers cost each 148 ms: 4.2 plans in two rollouts, 3 refits, and share messages for a fifth of the time. The fit had 5.5%.

@@ -264,6 +264,7 @@
 - [Repeating a killed `prepare` left its proposals set](killed-prepare-keeps-proposals.md)
 - [The last slice could not borrow](last-slice-cannot-borrow.md)
 - [One late grant stopped all loans for 18 to 26 s](late-grant-stops-loans.md)
+- [An emulated flow expired although its headend had extended the lease](late-renewal-waits-for-its-round.md)
 - [A short pause during a start set a router's clock back](late-response-sets-clock-back.md)
 - [A router counted as up before its first start](late-router-shown-as-up.md)
 - [Late updates hid a new counter](late-updates-hide-new-counter.md)
