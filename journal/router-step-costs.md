@@ -60,7 +60,7 @@ Safety or a plan requires three quarters or more, and under 2% of the tables fol
 
 ## What did not help
 
-- **Trimming the limits instead of refitting** would apply to the 2 to 16% of the decreases that cut only headroom. Each would also add a table, which costs the log and the data plane more than the fit.
+- **Trimming the limits instead of refitting** would apply to the 1 to 8% of those decreases that cut only headroom. Each would also add a table, which costs the log and the data plane more than the fit.
 - **`SCHED_BATCH`, also with slices of 20 ms.** Two in five of a busy router's runs end by preemption, and we expected longer runs to keep the caches warm. Switching the policy between the cycles of one run,
   a rollout of `backbone` took 11.8 and 13.1 CPU s normally, 12.1 and 12.2 with it, and 12.4 to 12.5 with the slices.
 - **Garbage collection and page faults.** The collector is not among the 30 hottest symbols under `perf`, and a quiet router has 50 faults per minute.
