@@ -43,7 +43,7 @@ class LivenessChecker:
         self._admitting_sites: set[int] = set()
         self._instance_nonces: dict[int, list[int]] = defaultdict(list)  # by router, in turn
         self._resumable_records: dict[int, bytes | None] = {}  # by router
-        self._checked_progress: tuple[float, ...] = ()
+        self._checked_progress: tuple[object, ...] = ()
         self._checked_cases: set[tuple[str, int, float]] = set()
 
     def count_checks(self) -> Counter[str]:
@@ -61,9 +61,10 @@ class LivenessChecker:
             self._resumable_records.clear()
             return
         self._update_deadlines()
-        # A node logs an event whenever what is checked here changes.
+        # A node logs an event whenever what is checked here changes, except at a witness's save.
         progress = (
             len(cluster.history),
+            [router.machine.record for router in cluster.routers.values()],
             min(self._router_deadline_s, now_s),
             min(self._controller_deadline_s, now_s),
         )

@@ -108,6 +108,17 @@ def test_a_bare_majority_of_distant_right_clocks_confirms_a_time_for_a_wrong_one
     assert all(router.core.admits_traffic for router in ring.routers.values())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a vote of skewed clocks takes 3.5 s")
+def test_a_majority_of_skewed_clocks_confirms_a_time_before_the_timeout():
+    """No majority supports the median of the six right votes, so the vote awaits its timeout."""
+    ring = Ring()
+    ring.stop_routers(SITES)
+    for site, error_s in enumerate([1.0, 1.0, 1.0, 0.3, 0.3, -1.0, 50.0]):
+        ring.step_wall_clocks([site], error_s)
+    ring.start_routers(range(7))
+    assert not any(router.synchronizer.clocks.is_provisional for router in ring.routers.values())
+
+
 def test_a_controller_leaves_a_time_that_one_router_barely_rejects():
     clocks = PeerClocks(1.0)
     for site, offset_s in enumerate([-0.11, -0.11, -2.09]):

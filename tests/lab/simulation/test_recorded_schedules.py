@@ -7,7 +7,6 @@ import pytest
 from checking.devices import add_devices
 from checking.dynamic_shares import DynamicShareSchedule
 from checking.fuzzing import FaultSchedule
-from checking.invariants import InvariantError
 from checking.loan_schedules import LoanSchedule
 from checking.machine_faults import MachineSchedule
 from checking.operator import MigrationSchedule, OperatorSchedule
@@ -53,14 +52,9 @@ def test_a_vote_of_skewed_clocks_corrects_a_region_with_a_wrong_time():
     OperatorSchedule(41007409, None, ()).run()
 
 
-SLOW_VOTE = pytest.mark.xfail(
-    strict=True, raises=InvariantError, reason="a vote of skewed clocks takes 3.5 s"
-)
-
-
 @pytest.mark.parametrize(
     ("schedule_type", "seed"),
-    [(SiblingSchedule, 42000117), pytest.param(OperatorSchedule, 41007409, marks=SLOW_VOTE)],
+    [(SiblingSchedule, 42000117), (OperatorSchedule, 41007409)],
 )
 def test_skewed_clocks_decide_the_time_before_the_timeout(monkeypatch, schedule_type, seed):
     """Only the checker loses its allowance for the timeout. The routers keep theirs."""
