@@ -289,6 +289,7 @@
 - [A long host name stopped the routers](long-host-name-stops-routers.md)
 - [A long pair kept other slices off several links](long-pair-blocks-other-slices.md)
 - [One fence with a long list of revoked routers stopped every slice](long-revocation-list-stops-all-slices.md)
+- [A router without its store stayed empty for a cycle too long](lost-store-counts-lease-from-end-of-start.md)
 - [The loss of every running router's store reversed a migration](lost-stores-forget-migration.md)
 - [A migration to a lower depth predicted a frozen plan with its long paths](lower-depth-ignores-frozen-paths.md)
 - [The lowest peak ignored drains](lowest-peak-ignores-drains.md)

@@ -335,3 +335,15 @@ def test_router_on_its_safe_plan_keeps_that_allowance_in_an_overbooked_table():
     table.record_fenced(RouterReply(1, 0, safe_status), False, 150.0)
     granted = dict(table.grant_allowances({3: target}, 150.0))[3]
     assert granted.fraction == pytest.approx(config.safe_allowances[3].fraction)
+
+
+def test_a_lost_store_counts_its_lease_from_the_start_and_not_from_the_end_of_the_start():
+    """The bound on leases grows by a cycle 1 ms after the router has started."""
+    cluster = start_cluster()
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    cluster.run_until(SETTINGS.get_cycle_start(1) - 2 * SETTINGS.clock_error_s - 0.001)
+    restart_router_without_store(cluster, 4)
+    cluster.run_until(SETTINGS.get_cycle_start(LEASE_CYCLES) - 1)
+    assert cluster.routers[4].status.kind is ForwardingKind.EMPTY
+    run_seconds(cluster, 2)
+    assert cluster.routers[4].status.kind is ForwardingKind.SAFE

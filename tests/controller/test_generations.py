@@ -303,6 +303,31 @@ def test_member_that_returns_with_its_plan_after_a_power_loss_stops_no_revoked_r
     assert cluster.routers[4].core.admits_traffic
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a generation does not say whether any member uses the revoked allowance",
+)
+def test_paused_member_without_the_revoked_allowance_stops_no_router_when_it_resumes():
+    cluster = start_cluster()
+    cluster.environment.draw_solve_duration = lambda _: 1e4  # So the members get no new plans.
+    cluster.stop_router(4)
+    run_seconds(cluster, 5)
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    cluster.link_layer.set_paused(2, True)
+    run_seconds(cluster, 5)
+    for site in 0, 1, 3:
+        cluster.stop_router(site)
+    for site in 0, 1, 4:
+        cluster.start_router(site)
+    run_seconds(cluster, 20)
+    if not (list_events(cluster, RoutersRevoked) and cluster.routers[4].core.admits_traffic):
+        pytest.fail("router 4 has not returned from a forgotten revocation")
+    cluster.link_layer.set_paused(2, False)
+    run_seconds(cluster, 5)
+    assert cluster.routers[4].core.admits_traffic
+
+
 @pytest.mark.parametrize(("is_paused", "is_cut"), [(True, True), (True, False), (False, True)])
 def test_isolated_router_that_returns_with_a_forgotten_generation_stops_no_other(is_paused, is_cut):
     cluster = start_cluster()

@@ -79,6 +79,8 @@ class ControlState:
         self._logged_values: dict[type[events.Event], object] = {}
         self._awaits_shares = self._has_volatile_fence = False
         self._heartbeat_at_s = -math.inf
+        # Of the process, until its start ends, or a step, pause or rollback makes that time void.
+        self._started_at_s = now_s
         # Every step reads these, so each is cached with what it was computed from.
         self._reported: tuple[int, tuple[Advertisement, ...]] = -1, ()
         self._share_inputs: tuple[object, ShareInputs] | None = None
@@ -235,6 +237,7 @@ class ControlState:
         """The clock was corrected by ``step_s``, and now reads ``now_s``."""
         logger.warning("corrected the clock by %+.3f s", step_s)
         self._log(events.ClockStepped(now_s, step_s))
+        self._started_at_s = math.inf
         was_starting = self.synchronizer.is_starting
         self.synchronizer.record_correction()
         if not self.synchronizer.is_starting:
@@ -254,6 +257,7 @@ class ControlState:
         self._update_state(now_s)
 
     def record_pause(self, now_s: float) -> None:
+        self._started_at_s = math.inf
         self.synchronizer.record_pause()
         self._update_state(now_s)
 
@@ -365,6 +369,7 @@ class ControlState:
                 self._now_s, has_store=False, version=0, digest="", is_erasure=True
             )
         )
+        self._started_at_s = math.inf
         self._recovery.discard_record(self._now_s)
         self._logged_values.pop(events.IntentChanged, None)  # A reader resets it at a start.
 
@@ -375,6 +380,7 @@ class ControlState:
         was_starting, down_links = synchronizer.is_starting, synchronizer.down_links
         if self._may_be_restored:
             logger.error("the store is no later than a neighbour's restored disk image")
+            self._started_at_s = math.inf
             self._recovery.distrust_image(self._witnesses.heard_lost_sequence, was_starting, now_s)
         self._witnesses.announce_lost_sequence(self._recovery.lost_sequence, synchronizer.bundles)
         self._follow_intent()
@@ -385,7 +391,8 @@ class ControlState:
         if offset_s := synchronizer.clocks.take_unlogged_offset():
             self._log(events.ClockOffsetMeasured(now_s, offset_s))
         if was_starting and not synchronizer.is_starting:
-            self._recovery.start_quarantine(now_s)
+            self._recovery.start_quarantine(now_s, self._started_at_s)
+            self._started_at_s = math.inf
             self._flood_stored_generation(not synchronizer.clocks.is_provisional)
         self._recovery.follow_generation(self._generation)
         self._announcement_rate.record_generation(self._generation, now_s)

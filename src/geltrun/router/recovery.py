@@ -175,9 +175,12 @@ class Recovery:
         self.record = RouterRecord(self.record.site)
         self.start_quarantine(now_s)
 
-    def start_quarantine(self, now_s: float) -> None:
-        """Count a lease from ``now_s``, unless the store is verified. Call on a confirmed clock."""
-        until_s = self._settings.compute_lease_bound(now_s)
+    def start_quarantine(self, now_s: float, lost_at_s: float = math.inf) -> None:
+        """Count a lease from ``now_s``, unless the store is verified. Call on a confirmed clock.
+
+        No plan that the store may have lost was accepted after ``lost_at_s``.
+        """
+        until_s = self._settings.compute_lease_bound(min(now_s, lost_at_s))
         latest_s = now_s + 2 * self._settings.clock_error_s
         max_sequence = self._compute_sequence_bound(latest_s) | _TAG_MASK
         if not self._is_rebooted:

@@ -28,7 +28,7 @@ def run_schedule(schedule_type, seed):
 @pytest.mark.parametrize(
     ("schedule_type", "seed"),
     [
-        build_case(DynamicShareSchedule, 96002024, "containment", "an old generation returns"),
+        pytest.param(DynamicShareSchedule, 96002024, id="96002024"),
         build_case(SiblingSchedule, 96002657, "floor", "each change defers the revocation"),
         pytest.param(SiblingSchedule, 96002819, id="96002819"),
     ],
