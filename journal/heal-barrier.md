@@ -30,7 +30,11 @@ The simulation has no scarce CPUs, so it does not show the first row's gain, or 
 | Barrier: the last advertisement of a heal | 8.5 s | 2.5 s, but for one router at 4 s |
 | Echoes: messages outside the region while the starts end, per second | 2,300 | 250 to 1,300 |
 
-On `fleet` with 32 cores, the last link is now up after 13.7 s, and the routers admit traffic after 16 to 21 s instead of 79 to 116 s. That run has the day's other changes too.
+On `fleet` with 32 cores, the last link is now up after 13.7 s, and the routers admit traffic after 16 to 21 s instead of 79 to 116 s. That run has other parts' changes too.
+
+A later run collapsed again, for over 60 s. The first two or three routers had no starting neighbour yet, so they gave up the others after 1 s and joined alone. An island of two routers also counted as joined, since it had fewer than 16 bundles to the rest, and flooded a cut that put every router on the floor.
+Now a revoked router that starts while 16 routers are cut off waits for its revoked neighbours on busy CPUs, and joins only once it is connected. The floor's timeouts changed at the same time.
+With both, a return of 76 of 300 routers on 10 cores took 24.6 s instead of 44.6 s, one run each. The links were up after 11 to 12 s in both, and only the first revoked the loans.
 
 ## What it costs
 

@@ -48,6 +48,7 @@
 - [The central baseline ignored traffic classes](central-baseline-ignores-classes.md)
 - [The central baseline used paths that no router can encode](central-baseline-ignores-segment-depth.md)
 - [A chain of detours was never claimed, or only after minutes](chain-of-detours-is-never-claimed.md)
+- [The checker of schedules skipped its check of resumption](checker-skips-resumption.md)
 - [A `chown`, or a missing count file, excused a lost write](chown-excuses-lost-write.md)
 - [An upgraded router lacked a migration's share files](circuit-change-during-upgrade-stops-routers.md)
 - [A migration discarded the rates of cached counters](circuit-command-discards-gnmi-rates.md)
