@@ -373,6 +373,7 @@ class RouterRuntime:
             now_s < self._timer.deadline_s
             and not self._sequencer.needs_advance
             and self._synchronizer.is_synchronized
+            and not self.is_isolated.is_set()  # The next step clears it after a start.
             and self._find_own_down_links() == self._own_down_links
         )
 
