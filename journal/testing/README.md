@@ -53,3 +53,4 @@
 - [Cached counters, undrains, idle plans and bids, after their second fixes](second-test-of-counters-undrains-and-bids.md)
 - [A second reading of the share protocol's speed-ups](second-reading-of-the-share-speed-ups.md)
 - [A second reading of the faster solves and emulated renewals](the-solver-and-data-plane-speed-ups.md)
+- [A second reading of a router's cheaper step and fit](the-router-step-and-fit.md)

@@ -33,6 +33,15 @@ TIMED_METHODS = {  # by module: the class, its method and the span's kind
     "geltrun.te.shares.bidder": ("SliceBidder", "_solve_network", "bid"),
 }
 RECORDED_METHODS = {"plan": "run", "bid": "compute_bid"}  # by the span's kind
+RECORDED_FIELDS = [
+    "inputs",
+    "trigger",
+    "triggered_at_s",
+    "estimate",
+    "capacity_gbps",
+    "available_share",
+    "sites",
+]
 
 
 def wrap_with_counter(method, counters: memoryview, kind: int):
@@ -62,8 +71,7 @@ def wrap_with_recorder(method, kind: str):
     def record_job(self, *arguments, **keywords):
         if kind == "plan":
             slice_index = int(self.budgeted_network.router_slice[self.sites[:1]].sum())
-            omitted = "planner", "matrix_gbps", "budgeted_network", "partial"
-            job = {name: value for name, value in vars(self).items() if name not in omitted}
+            job = {name: getattr(self, name) for name in RECORDED_FIELDS}
         else:
             slice_index, job = self.config.slice_index, arguments[0]._replace(config=None)
             rate_gbps = job.traffic.rate_gbps.astype("float32")  # Squares of float16 are exact.
