@@ -1,6 +1,6 @@
 # A second reading of a router's cheaper step and fit
 
-A model that wrote none of these changes read 6c4ddd3c, a2d04e94, eb19934a, 87dd1a8b, 5e9a7ca3, bff2b20e, efe66c22, c6e695ea, e04fb289 and 49e0f176. It found no bug.
+A model that wrote none of these changes read 6c4ddd3c, a2d04e94, eb19934a, 87dd1a8b, 5e9a7ca3, bff2b20e, efe66c22, c6e695ea, e04fb289 and 49e0f176. It found no bug in the product.
 
 ## What it ran
 
@@ -25,4 +25,5 @@ The run had dynamic shares, the emulated data plane and one version. Static shar
 
 ## Changed tests
 
-These commits add six tests, and change or delete none.
+These commits add six tests, and change or delete none. But this reading missed that efe66c22 weakened a check: the schedules' check of resumed plans followed the events of saves,
+and so was skipped after a witness-only write. A failing test showed that, and the check now follows the records.
