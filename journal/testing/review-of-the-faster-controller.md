@@ -21,3 +21,11 @@ The one existing test that changed, `start_leader_on_each_side`, got parameters 
 240 scripted schedules on the simulated slice of five routers and two instances, with all invariants checked at every event. Each revokes one to four routers behind a cut.
 It then heals the links or only the controllers' connections for up to 2 s, one to four times, with message delays of up to 0.8 s. The standby often takes the far side, and half of the rounds restart a router, with or without its store.
 In 74 schedules a router was disconnected again after a neutral reply. None violated an invariant, and all routers had plans 90 s after the last heal. Nothing was run on processes.
+
+## The later changes
+
+Those up to 0fae0d6a were read, and not run.
+
+- A lost store counts its lease from the process's start. No plan is accepted during a start, and every event that could make that time wrong voids it: a step of the clock, a pause, a rollback and a neighbour's restored image.
+- An unannounced revocation follows a new cycle. Its end is still computed at the announcement.
+- An announcement that no member has stored within 3 s is dropped if a router has returned. Nothing was released on the strength of it.
