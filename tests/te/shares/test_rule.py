@@ -169,3 +169,23 @@ def test_a_slice_that_the_history_lacks_gets_the_arcs_that_it_needs():
     demands = Demands(np.array([0]), np.array([1]), np.array([40.0]))
     share, capacity_gbps = np.outer([0.02, 0.98], np.ones(6)), TRIANGLE.compute_arc_capacity()
     assert compute_settled_shares(network, share, demands, capacity_gbps)[0, 0] > 0.4
+
+
+@pytest.mark.parametrize(
+    ("claims", "is_kept"),
+    [
+        pytest.param([0.52, 0.1], True, id="noise"),
+        pytest.param([0.7, 0.1], False, id="a claim above the share"),
+        pytest.param([0.4, 0.33], False, id="most of a headroom is missing"),
+        pytest.param([0.2, 0.1], False, id="the provisioned shares suffice"),
+    ],
+)
+def test_an_arc_keeps_its_shares_while_they_cover_the_claims_and_most_headroom(claims, is_kept):
+    def divide_arc(claims, previous_share=None):
+        claim = np.array([claims])[..., None]
+        return divide_arcs(claim, claim[0], EVEN_SHARE, previous_share=previous_share)
+
+    previous_share = divide_arc([0.5, 0.1])
+    assert not np.array_equal(divide_arc(claims), previous_share)
+    expected_share = previous_share if is_kept else divide_arc(claims)
+    assert np.array_equal(divide_arc(claims, previous_share), expected_share)

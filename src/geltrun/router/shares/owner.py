@@ -142,7 +142,7 @@ class ShareOwner:
         is_lending = lease_end_s - timing.min_lease_s > now_s
         is_lending &= np.minimum(lease_end_s, now_s + timing.lease_s) > revoked_until_s
         if not (self._is_settled and is_lending.all()):
-            self._target = self._compute_target(is_lending, view)
+            self._target, self._is_target_current = self._compute_target(is_lending, view), True
         # Late acknowledgments would otherwise shorten, and so multiply, grants that hold no loan.
         has_lent = (self._target < self._max_share - 1e-9).any(axis=1)
         first_end_s = float(lease_end_s[is_lending & has_lent].min(initial=math.inf))
@@ -179,9 +179,10 @@ class ShareOwner:
         network, slices = config.network, np.arange(config.network.slice_count)
         owners = OwnerSet.from_routers(network.topology, np.array([config.router]))
         self._arcs, self._router_slice = owners.arcs, network.router_slice
+        self._is_target_current = False  # it was divided from these provisioned shares
         # The records have a column for each arc of a self-loop, but the data plane has no port.
         self._has_policer = np.isin(owners.arcs, network.topology.find_outgoing_arcs(config.router))
-        self._deployment_share = config.deployment_share.take(owners.arcs, axis=2)
+        self._deployment_share: FloatArray = config.deployment_share.take(owners.arcs, axis=2)
         self._min_share: FloatArray = config.min_share.take(owners.arcs, axis=1)
         self._max_share: FloatArray = config.max_share.take(owners.arcs, axis=1)
         self._policer_share = self._deployment_share[0]
@@ -210,7 +211,14 @@ class ShareOwner:
         if len(self._held_fraction) == len(held_share):
             held_share *= np.minimum(self._held_fraction, 1.0)[:, None]
         claim, drained_share = self._claim * is_lending, self._target * view.is_drained[self._arcs]
-        return divide_arcs(claim, retained, provisioned, held_share, preferred_share=drained_share)
+        return divide_arcs(
+            claim,
+            retained,
+            provisioned,
+            held_share,
+            preferred_share=drained_share,
+            previous_share=self._target if self._is_target_current else None,
+        )
 
 
 @lru_cache(maxsize=4)

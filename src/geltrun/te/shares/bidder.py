@@ -201,7 +201,10 @@ class SliceBidder:
 
     def _solve_network(self, job: BidJob, peaks: FloatArray) -> _Solution:
         ceiling, flows, bid = self._allocator.solve_network(job.traffic, peaks)
-        share = divide_arcs(bid[:-1], bid[-1], self.config.provisioned_share)
+        previous = self._published.share if self._solved else None
+        share = divide_arcs(
+            bid[:-1], bid[-1], self.config.provisioned_share, previous_share=previous
+        )
         return _Solution(job, ceiling, flows, bid, share)
 
     def _update_peaks(self, job: BidJob) -> FloatArray:

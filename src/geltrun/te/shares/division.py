@@ -9,6 +9,7 @@ from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, MIN_SHARE_FRACTION, S
 SHARE_TOTAL = 1 - 1e-12
 _EPSILON = 1e-30
 _HELD_STEP = 0.1
+_ROUNDING_ERROR = 1e-9
 
 
 def raise_shares(share: FloatArray, target: FloatArray) -> FloatArray:
@@ -26,18 +27,20 @@ def divide_arcs(
     held_share: FloatArray | None = None,
     settings: ShareRuleSettings = DEFAULT_SHARE_RULE,
     preferred_share: FloatArray | None = None,
+    previous_share: FloatArray | None = None,
 ) -> FloatArray:
     """Serve the retained and held shares, each class of ``claim[class, slice, arc]``, and headroom.
 
     The rest goes to ``preferred_share``, and then returns to the lenders. So without that, an arc
-    keeps its provisioned shares if they cover all claims.
+    keeps its provisioned shares if they cover all claims. Any other arc keeps ``previous_share``
+    if that differs only in a part of the spare capacity, since each change costs refits and plans.
     """
     share = retained_share.clip(MIN_SHARE_FRACTION * provisioned_share, provisioned_share)
     if held_share is not None:
         share = raise_shares(share, held_share)
     for cumulative_claim in claim.cumsum(axis=0):
         share = raise_shares(share, cumulative_claim)
-    total_claim = claim.sum(axis=0)
+    total_claim, needed_share = claim.sum(axis=0), share
     share = raise_shares(share, settings.unclaimed_floor * provisioned_share)
     # The error of a sum of independent pairs grows with its square root.
     deviation = np.sqrt(total_claim)
@@ -45,7 +48,13 @@ def divide_arcs(
     share = raise_shares(share, total_claim + scale * deviation)
     if preferred_share is not None:
         share = raise_shares(share, preferred_share)
-    return raise_shares(share, provisioned_share)
+    share = raise_shares(share, provisioned_share)
+    if previous_share is None:
+        return share
+    min_share = np.maximum(needed_share, settings.kept_fraction * share)
+    is_kept = (previous_share >= min_share).all(axis=0)
+    is_kept &= (share < provisioned_share - _ROUNDING_ERROR).any(axis=0)
+    return np.where(is_kept, previous_share, share)
 
 
 def compute_held_fraction(rate_gbps: FloatArray, frozen_gbps: FloatArray, previous: float) -> float:

@@ -61,7 +61,8 @@ def replay_relays(
             if not any(result.is_request for result in results):
                 break
         bid = np.stack(list(bids.values()), axis=1)
-        yield (share := divide_arcs(bid[:-1], bid[-1], provisioned_share, held_share))
+        share = divide_arcs(bid[:-1], bid[-1], provisioned_share, held_share, previous_share=share)
+        yield share
 
 
 def _build_traffic(
