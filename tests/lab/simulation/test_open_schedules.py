@@ -1,20 +1,14 @@
-"""Fault schedules that still violate an invariant; see journal/causes-of-failing-schedules.md.
+"""Fault schedules that have violated an invariant; see journal/causes-of-failing-schedules.md.
 
-A change of the protocol shifts a schedule's random draws, so an unexpected pass proves no fix.
+A change of the protocol shifts a schedule's random draws, so a pass proves no fix. The bug behind
+96002657 remains, as ``test_the_floor_ends_within_the_deadline_after_a_late_heal`` shows.
 """
 
 import pytest
 
 from checking.devices import add_devices
 from checking.dynamic_shares import DynamicShareSchedule
-from checking.invariants import InvariantError
 from checking.siblings import SiblingSchedule
-
-
-def build_case(schedule_type, seed, invariant, reason):
-    raises = pytest.RaisesExc(InvariantError, match=f"^{invariant} violated")
-    mark = pytest.mark.xfail(strict=True, raises=raises, reason=reason)
-    return pytest.param(schedule_type, seed, marks=mark, id=str(seed))
 
 
 def run_schedule(schedule_type, seed):
@@ -29,7 +23,7 @@ def run_schedule(schedule_type, seed):
     ("schedule_type", "seed"),
     [
         pytest.param(DynamicShareSchedule, 96002024, id="96002024"),
-        build_case(SiblingSchedule, 96002657, "floor", "each change defers the revocation"),
+        pytest.param(SiblingSchedule, 96002657, id="96002657"),
         pytest.param(SiblingSchedule, 96002819, id="96002819"),
     ],
 )

@@ -386,9 +386,14 @@ class ShareAgent:
         return next(iter(routers[is_candidate].tolist()), None)
 
     def _is_responder(self, request: GrantRequest, now_s: float) -> bool:
-        is_recent = request.fresh_at_s + self._timing.floor_lease_s > now_s
-        is_answerable = is_recent and self._membership.can_answer(request, self._view)
-        return is_answerable and self._find_responder(request.site) == self._config.router
+        config, router_slice = self._config, self._config.network.router_slice
+        return (
+            request.site in range(len(router_slice))
+            and router_slice[request.site] == config.slice_index
+            and request.fresh_at_s + self._timing.floor_lease_s > now_s
+            and self._find_responder(request.site) == config.router
+            and self._membership.can_answer(request, self._view)
+        )
 
     def _flood_values(self, now_s: float) -> None:
         fallback, view, timing, router = (
