@@ -133,6 +133,8 @@ def main() -> int:
         run_cluster(options, schedule, configure_cluster(options, network, schedule))
     if options.stage == "run":
         return 0
+    if options.stage == "all":  # The analysis forks, which is unsafe beside the recorder's gRPC.
+        os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:], "--stage", "analyze"])
     return analyze_run(options, network, json.loads(schedule_path.read_text()))
 
 
