@@ -307,3 +307,14 @@ def test_the_revoked_routers_follow_the_current_generations():
     assert database.revoked_routers == {2, 3}
     database.discard_generation(database.generations[1])
     assert database.revoked_routers == {2}
+
+
+def test_the_heal_of_the_last_down_link_waits_for_no_batch_of_generations():
+    flooder, _ = build_flooder(MESH, 1)
+    flooder.merge_advertisements([LinkAdvertisement(0, 1, (1,))])
+    flooder.receive_advertisements(0, [Generation(0, 2)], 100.0)
+    flooder.merge_advertisements(flooder.take_batch(100.0))
+    flooder.receive_advertisements(0, [Generation(0, 3)], 100.0)
+    assert not flooder.take_batch(100.0)
+    flooder.receive_advertisements(0, [LinkAdvertisement(0, 2, ())], 100.0)
+    assert len(flooder.take_batch(100.0)) == 2

@@ -375,8 +375,9 @@ class Flooder:
 
     def _schedule_merge(self, priority: Priority, now_s: float) -> None:
         self._merge_priority = max(self._merge_priority, priority)
-        if self._merge_priority is Priority.DEFERRED and self._ends_all_failures():
-            self._merge_priority = Priority.NORMAL  # No further heal can follow.
+        if Priority.DEFERRED in (priority, self._merge_priority) and self._ends_all_failures():
+            # No further heal can follow. Each needs a merged failure, so the backoff limits these.
+            self._merge_priority = Priority.URGENT
         factor, is_latent = self._get_factor(), priority is Priority.LATENT
         delay_s = DEFERRED_REPAIR_DELAY_S if is_latent else MAX_DEFERRAL_S
         self._deferred_until_s = min(self._deferred_until_s, now_s + factor * delay_s)
