@@ -265,6 +265,7 @@
 - [Repeating a killed `prepare` left its proposals set](killed-prepare-keeps-proposals.md)
 - [The last slice could not borrow](last-slice-cannot-borrow.md)
 - [One late grant stopped all loans for 18 to 26 s](late-grant-stops-loans.md)
+- [Late link state made hundreds of routers write cuts](late-link-state-makes-most-routers-write-cuts.md)
 - [An emulated flow expired although its headend had extended the lease](late-renewal-waits-for-its-round.md)
 - [A short pause during a start set a router's clock back](late-response-sets-clock-back.md)
 - [A router counted as up before its first start](late-router-shown-as-up.md)
@@ -550,6 +551,7 @@
 - [A bundle's slow member exceeded a latency bound](slow-member-exceeds-latency-bound.md)
 - [A cache with slow refreshes never had a rate](slow-refresh-leaves-rates-unknown.md)
 - [A replayer's slow clock erased an hour of moves from the report](slow-replayer-clock-erases-moves.md)
+- [A slow return of a region revoked all loans](slow-return-revokes-all-loans.md)
 - [In short cycles, a slow rollout counted as a missed cycle](slow-rollout-counts-as-missed-cycle.md)
 - [One slow router made a slice's controllers take over in turn](slow-router-alternates-leaders.md)
 - [A `start` whose nodes all failed slowly never exited](slow-second-start-never-exits.md)

@@ -54,3 +54,4 @@
 - [A second reading of the share protocol's speed-ups](second-reading-of-the-share-speed-ups.md)
 - [A second reading of the faster solves and emulated renewals](the-solver-and-data-plane-speed-ups.md)
 - [A second reading of a router's cheaper step and fit](the-router-step-and-fit.md)
+- [A second reading of the speed-ups of flooding](second-reading-of-the-flooding-speed-ups.md)
