@@ -19,6 +19,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Shares and provisioning
 
+- [One solve and one transfer per event](one-transfer-per-event.md)
 - [A utilization ceiling across slices](utilization-ceiling.md)
 - [What margins may cost if the readings are exact](margins-at-exact-readings.md)
 - [One budget for a bid's protections, and publication by gain](one-budget-for-protections.md)
@@ -41,6 +42,8 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Planner and headend
 
+- [What one wake-up, refit and plan cost a router](router-step-costs.md)
+- [Repairs without a gain send no plans](repairs-without-gain.md)
 - [Planning for several routers per site](room-for-siblings.md)
 - [Inheriting a sibling's safe allowance](sibling-inheritance.md)
 - [What a shift of traffic costs on `fleet`](shift-on-the-fleet.md)
@@ -67,6 +70,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Solver
 
+- [Solves after faults](solves-after-faults.md)
 - [The flow solver's algorithm](solver-algorithm.md)
 - [Bringing the solver toward its roofline](solver-roofline.md)
 - [Vectorizing the solver, and its warm-up](solver-vectorization.md)
@@ -74,6 +78,11 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Rollout and recovery
 
+- [Plans for returning routers, one by one](returning-one-by-one.md)
+- [A large cut that heals as one change](heal-barrier.md)
+- [What link state costs a router](flooding-cpu.md)
+- [The cost of a router's start](cost-of-a-start.md)
+- [Cancel a solve instead of discarding its result](cancelled-solves.md)
 - [Where the time goes](where-the-time-goes.md)
 - [What a router can know after the restore of a disk image](what-a-restored-router-can-know.md)
 - [The long-lived tasks and readers of the adapters](long-lived-tasks.md)
@@ -159,6 +168,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Emulation and evaluation
 
+- [Renewing emulated flows together](renewing-flows-together.md)
 - [The optimum against an independent linear program](optimum-against-highs.md)
 - [Why the routers' counters show less than the replay](counters-against-replay.md)
 - [Several routers per site: the model and the emulator](several-routers-per-site.md)

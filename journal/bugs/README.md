@@ -664,3 +664,5 @@
 - [A plan on a wrong clock made `verify` report a lost plan](wrong-clock-start-fails-durability.md)
 - [A clock that was behind cut a router off under TLS](wrong-clock-with-certificates.md)
 - [Routers with a wrong time stopped those with the right one](wrong-time-revokes-routers.md)
+- [The last heal waited for another slice's advertisements](last-heal-waits-for-other-slices.md)
+- [Three tests that failed now and then](three-races-in-tests.md)

@@ -55,3 +55,5 @@
 - [A second reading of the faster solves and emulated renewals](the-solver-and-data-plane-speed-ups.md)
 - [A second reading of a router's cheaper step and fit](the-router-step-and-fit.md)
 - [A second reading of the speed-ups of flooding](second-reading-of-the-flooding-speed-ups.md)
+- [A second reading of the faster controller](review-of-the-faster-controller.md)
+- [Second reading of the heal barrier and the group's start](second-reading-of-the-heal-barrier.md)
