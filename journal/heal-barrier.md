@@ -41,6 +41,8 @@ With both, a return of 76 of 300 routers on 10 cores took 24.6 s instead of 44.6
 - A single link that ends a cut of 16 bundles or more comes up 1 s later, since its end waits for others.
 - The barrier adds one flood through the smaller side. With 0.1 s more per hop, the simulated heal ends after 3.2 s instead of 2.2 s, with 2.8 changes instead of 5.6. Where cores are plentiful and round trips long, that is a loss. No run with real round trips compared it alone.
 - On busy CPUs, a start beside a revoked router that stays down waits up to ten times as long.
+- A revoked router that restarts in a large group which stays cut off gets a plan from its own side after 16.3 s instead of 3.5 s, in the simulation. It needs an earlier short heal, in which the group learns of the revocation.
+  Ending the wait at a fence would not do, since a returning region is fenced before its links are up. Evidence that the group's other routers have just started might; that was not tried.
 - The bounds are timers after all: 1 s without progress, and 1.5 s for the merge. No router can know whether a link that is down will follow.
 
 ## What failed, and wrong guesses
