@@ -392,6 +392,7 @@
 - [Provision imports the working directory](provision-imports-working-directory.md)
 - [`provision --from` changed a capacity without a message](provision-resizes-circuit-silently.md)
 - [`provision --from` restored a circuit without a message](provision-restores-circuit-silently.md)
+- [A router kept a wrong clock beside a neighbour that was still starting](provisional-clock-ignores-starting-neighbours.md)
 - [One caller's unread requests locked out another slice's controller](queued-calls-lock-out-controller.md)
 - [A log that lost events was marked complete](queued-events-lost-without-gap.md)
 - [Queued polls stalled the leader when its routers returned](queued-polls-stall-the-leader.md)

@@ -378,7 +378,9 @@ class Synchronizer:
     def list_awaited_neighbours(self) -> list[int]:
         awaits_all = not (self.is_synchronized or self._has_synchronized_response)
         # Their responses would bring no bundle up, and each tells of the end of its start.
-        starting = self._unsynchronized_neighbours if self.is_synchronized else ()
+        # But a provisional clock needs their votes, and they may be waiting for its correction.
+        needs_votes = not self.is_synchronized or self.clocks.is_provisional
+        starting = () if needs_votes else self._unsynchronized_neighbours
         return sorted(
             neighbour
             for neighbour, state in self._adjacencies.items()
