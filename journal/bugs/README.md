@@ -415,6 +415,7 @@
 - [A refused migration made the logs unreadable](refused-prepare-disables-history.md)
 - [A refused `migrate` was logged](refused-prepare-is-logged.md)
 - [A refused `shares dynamic` exited as failed](refused-shares-dynamic-exits-as-failed.md)
+- [Relayed votes set a clock 0.09 s outside the tolerance](relayed-votes-misplace-first-clock.md)
 - [A router that restarted without its driver kept that driver's traffic](removed-driver-keeps-its-traffic.md)
 - [A removed series returns](removed-series-returns.md)
 - [Going back left a removed site's policies in GoBGP](removed-site-keeps-bgp-policies.md)

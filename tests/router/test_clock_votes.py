@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from geltrun.lab.simulation.cluster import SimulatedCluster
-from geltrun.model.clock import MIN_CORRECTION_FRACTION, PeerClocks
+from geltrun.model.clock import MIN_CORRECTION_FRACTION, VOTE_RADIUS, ClockVoting, PeerClocks
 from geltrun.model.events import ClockOffsetMeasured
 from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.node import NodeId, Role
@@ -117,6 +117,22 @@ def test_a_majority_of_skewed_clocks_confirms_a_time_before_the_timeout():
         ring.step_wall_clocks([site], error_s)
     ring.start_routers(range(7))
     assert not any(router.synchronizer.clocks.is_provisional for router in ring.routers.values())
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="without a response, a neighbour's clock within 0.1 s counts as equal",
+)
+def test_a_first_start_does_not_step_past_the_votes_that_a_neighbour_relays():
+    """At true time 0, routers 1, 2 and 4 read 1, router 0 reads -1, and router 3 reads -0.912."""
+    topology = build_topology([(0, site, 100, 1) for site in range(1, 5)])
+    clocks = ClockVoting(1.0, topology, 3, is_first_start=True)
+    offsets_s = dict.fromkeys([1, 2, 4], 2.0)
+    update = LinkStateUpdate(clock_s=-1.0, is_clock_provisional=True, clock_voters=frozenset([0]))
+    clocks.record_update(0, replace(update, clock_vote_offsets_s=offsets_s), -0.912)
+    clocks.select_time(1, is_starting=False)
+    assert -0.912 + clocks.correction_s <= VOTE_RADIUS
 
 
 def test_a_controller_leaves_a_time_that_one_router_barely_rejects():
