@@ -1,6 +1,6 @@
 """Compare two releases alternately on one idle machine of 32 cores, as real processes.
 
-    python -m benchmarks.release_comparison DIRECTORY OLD_GELTRUN NEW_GELTRUN [--seed N]
+    python -m experiments.release_comparison DIRECTORY OLD_GELTRUN NEW_GELTRUN [--seed N]
 
 Each round runs both releases on a new `backbone`: once on all cores, and then three clusters side
 by side on 10 cores each (see `experiments.fault_costs`). `fleet` follows with the run
