@@ -57,3 +57,4 @@
 - [A second reading of the speed-ups of flooding](second-reading-of-the-flooding-speed-ups.md)
 - [A second reading of the faster controller](review-of-the-faster-controller.md)
 - [Second reading of the heal barrier and the group's start](second-reading-of-the-heal-barrier.md)
+- [Running beside 0.6.0 after the speed work](upgrade-after-the-speed-work.md)
