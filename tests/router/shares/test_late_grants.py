@@ -3,8 +3,15 @@
 import numpy as np
 import pytest
 
+from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.messages import LinkAdvertisement, ShareRecord
+from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import ShareMode
 from geltrun.router.shares import agent
 from geltrun.router.shares.agent import ShareAgent
+from geltrun.router.shares.flooded import RecordKind
+from geltrun.router.shares.floor import REQUEST_TIMEOUT_S
+from geltrun.router.shares.inputs import ShareInputs
 from tests.router.shares.test_reactions import (
     LOAN_AT_S,
     TOPOLOGY,
@@ -91,3 +98,26 @@ def test_a_group_that_restarts_without_share_messages_revokes_later(
         ring.run_until(LOAN_AT_S + delay_s)
         assert bool(ring.cluster.routers[1].synchronizer.database.revocations) == is_revoked
         assert ring.get_granted_share(2).all() == is_revoked
+
+
+def list_request_times(share_agent, inputs, start_s, end_s):
+    """Return when ``share_agent`` has a request to flood, while it gets no share message."""
+    times_s = []
+    for now_s in np.arange(start_s, end_s, 0.25).tolist():
+        share_agent.update_inputs(inputs, now_s)
+        share_agent.run_protocol(now_s)
+        records = [each for each in share_agent.advertisements if isinstance(each, ShareRecord)]
+        times_s += [now_s] * any(each.kind == RecordKind.REQUEST for each in records)
+    return times_s
+
+
+def test_the_floors_timeouts_count_from_the_release_of_a_returning_groups_links():
+    database, settings = LinkStateDatabase(TOPOLOGY), ClusterSettings(share_mode=ShareMode.DYNAMIC)
+    database.merge_advertisements([LinkAdvertisement(0, 1, (5,)), LinkAdvertisement(2, 1, (2,))])
+    config = provision_ring().build_router_config(2)
+    held, released = (
+        ShareInputs.from_database(config, settings, database, e) for e in (False, True)
+    )
+    share_agent = ShareAgent(held, settings, 100.0, is_first_start=False)
+    assert not list_request_times(share_agent, held, 100.0, 110.0)
+    assert list_request_times(share_agent, released, 110.0, 113.0)[0] == 110.0 + REQUEST_TIMEOUT_S

@@ -5,14 +5,17 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from checking.share_exploration import TIMING
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import LinkAdvertisement
-from geltrun.model.shares import RelayUpdate
+from geltrun.model.shares import MemberReport, PackedArray, RelayUpdate, SliceClaims
 from geltrun.router.shares.bids import MAX_QUIET_TIME_S
 from geltrun.router.shares.cuts import RANK_DELAY_S, CutHistory
 from geltrun.router.shares.flooded import FloodedValues
 from geltrun.router.shares.floor import OVERLOAD_FACTOR
 from geltrun.router.shares.link_reports import LinkReports
+from geltrun.router.shares.owner import ShareOwner
+from geltrun.router.shares.relay_tables import RelayTables
 from geltrun.router.shares.timing import DETECTION_BOUND_S
 from geltrun.router.shares.view import ShareConfig, build_view
 from geltrun.te.shares.allocation import ShareAllocator
@@ -24,6 +27,7 @@ from tests.router.shares.test_reactions import (
     Ring,
     build_traffic,
     provision_ring,
+    restart_router,
     start_loan,
 )
 from tests.router.shares.test_solver_process import build_job
@@ -144,9 +148,12 @@ def test_a_cut_that_isolates_no_whole_slice_needs_no_reply_to_an_update():
     assert not counts.total()
 
 
+def build_config(router):
+    return ShareConfig.from_config(provision_ring().build_router_config(router), ())
+
+
 def update_cuts(cuts, router, down_links, now_s):
-    config = ShareConfig.from_config(provision_ring().build_router_config(router), ())
-    view = build_view(config, LinkState(frozenset(down_links)))
+    view = build_view(build_config(router), LinkState(frozenset(down_links)))
     cuts.update_cuts(TOPOLOGY, view, {}, now_s)
     return view.ranking.tolist().index(router)
 
@@ -165,3 +172,59 @@ def test_an_overloaded_minority_writes_its_cut_later():
     for is_overloaded, factor in (True, OVERLOAD_FACTOR), (False, 1):
         cuts.set_overloaded(is_overloaded)
         assert cuts.write_at_s == factor * DETECTION_BOUND_S
+
+
+def test_a_recall_causes_no_update_until_every_slice_can_acknowledge_it():
+    def list_receivers(view):
+        return [router for router, _ in tables.build_updates(view, None, 9.0)]
+
+    config = build_config(0)
+    tables, view = RelayTables(config), build_view(config, LinkState())
+    owner = ShareOwner(config, TIMING, 8.0, is_first_start=False)
+    for _ in range(2):
+        list_receivers(view)
+    owner.issue_grant(view, -np.inf, 9.0)
+    acknowledged_s = PackedArray.from_array(np.full((2, 6), -np.inf))
+    report = MemberReport(0, 9.0, None, owner.build_grants(0), acknowledged_s, True)
+    tables.merge_member_report(report, np.inf)
+    assert not list_receivers(build_view(config, LinkState(frozenset({4, 5}))))
+    assert list_receivers(view) == [0, 2, 4]
+
+
+def test_a_relay_that_has_already_reported_publishes_in_the_same_round():
+    def draw_delays(receiver, message):
+        if isinstance(message, RelayUpdate) and receiver == 2:
+            values.add((message.claim.tobytes(), message.acknowledgments.share_units.tobytes()))
+        return (0.1 * (isinstance(message, SliceClaims) and message.sender % 2 == 1),)
+
+    def start_rounds():
+        for router in ring.cluster.routers.values():
+            if relay := router.sequencer.share_agent._relay:
+                relay._rounds.record_news(ring.cluster.scheduler.now_s)
+
+    ring, values = Ring(), set()
+    ring.run_until(STEP_AT_S - 10)
+    ring.draw_share_delays = draw_delays
+    ring.run_until(STEP_AT_S + 1)
+    ring.cluster.scheduler.run_until(STEP_AT_S + 2.5, start_rounds)
+    # No retained share has changed without the claims.
+    assert len(values) == len({claim for claim, _ in values}) > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the relay lacks that router's rates")
+def test_a_router_that_returns_to_a_new_relay_without_a_reading_ends_no_loan(monkeypatch):
+    ring = start_loan()
+    ring.cluster.stop_router(5)
+    for time_s, router in (120, 1), (125, 3):
+        ring.cluster.scheduler.run_until(time_s)
+        restart_router(ring, router)
+    ring.cluster.scheduler.run_until(202)
+    if ring.get_granted_share(2)[4] < 0.8:
+        pytest.fail("slice 0 has no loan before the return")
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            ring.cluster.share_network.readings, "read_site", lambda *_: np.full(6, np.nan)
+        )
+        ring.cluster.start_router(5)
+    ring.cluster.scheduler.run_until(207)
+    assert ring.get_granted_share(2)[4] > 0.8
