@@ -23,7 +23,7 @@ Each transfer costs every router seven share messages, two refits and usually tw
 3. **No update without a purpose.** A cut, and a recall that cannot complete, cause none.
 4. **Cuts:** later writers count from the last change, and an overloaded minority waits four times as long.
 5. **A group of 16 has the floor's timeouts of an overloaded router.** A return of 45 had revoked all loans while its grants were only late, which cost 20 s.
-6. **An arc keeps its shares** if they cover the claims, and each is at least 80% of its new one.
+6. **An arc keeps its shares** if they cover the claims, and each is at least 90% of its new one.
 7. Link state that changes no reachability, relay or own drain skips the owner's division and the computation of shares.
 
 ## What each gained
@@ -41,16 +41,19 @@ About 400 messages per 10 s are renewals. Flooding, heals and the solver changed
 
 Keeping shares, alone, with one relay's solves and no protocol. A cell has the arcs that move, and the Gbps that a slice gains:
 
-| Change of the inputs | Without | 70% | **80%** | 90% |
+| Change of the inputs | Without | 70% | 80% | **90%** |
 | --- | --- | --- | --- | --- |
 | 3% of noise | 1,661; 989 | 32; 33 | 58; 58 | 134; 117 |
 | The busiest router fails | 1,673; 3,962 | 393; 1,906 | 498; 2,217 | 748; 2,778 |
 | 15% per pair, at 1.15 times the peak | 1,684; 7,413 | | 873; 4,935 | |
 | The same at 1.3 times | 1,683; 8,664 | | 1,494; 8,066 | |
 
+80% was chosen first, and all other figures on this page are for it. But `plan` cannot replay the noise that such shares remember: the error of a predicted peak rose from 2.1 to 3.2 points on one of five small cases,
+and from 6.3 to 7.4 on another. With 90% it is 1.9 and 5.8, and the other three are within 0.3 points either way.
+
 In the last two rows, the shares carry 99.958% instead of 99.960%, and 99.005% either way, of traffic that has since changed by another 10%.
 `benchmarks.throughput` is within 0.01 points with and without it on `demo-cuts`, `demo-step`, `demo-on-off`, `demo-burst`, `longhaul-cuts` and `longhaul-on-off`.
-The first four are also within 0.02 points of 0.6.0's published rows. On `longhaul-on-off` the churn falls from 31.4 to 28.4%, and the refits from 27.9 to 25.2. No row of `backbone` was run.
+The first four are also within 0.02 points of 0.6.0's published rows. On `longhaul-on-off` the churn falls from 31.4 to 28.4%, and the refits from 27.9 to 25.2. `fluctuation-1.3` on `backbone` carries 98.94% of the optimum, against a published 98.95%.
 
 On processes with 10 cores, one run each and with other changes between them, the return of 45 routers took 11.8 s and 7.1 changes per router before 5 and 6, and 7.3 s and 3.2 changes with them.
 No change was timed alone on processes.

@@ -121,3 +121,20 @@ def test_the_floors_timeouts_count_from_the_release_of_a_returning_groups_links(
     share_agent = ShareAgent(held, settings, 100.0, is_first_start=False)
     assert not list_request_times(share_agent, held, 100.0, 110.0)
     assert list_request_times(share_agent, released, 110.0, 113.0)[0] == 110.0 + REQUEST_TIMEOUT_S
+
+
+@pytest.mark.parametrize(("min_group_size", "is_deferred"), [(2, True), (3, False)])
+def test_the_majority_revokes_later_too_when_a_group_heals(
+    monkeypatch, min_group_size, is_deferred
+):
+    """The minority has written a cut, which puts all other routers on the floor of its arcs."""
+    monkeypatch.setattr(agent, "MIN_GROUP_SIZE", min_group_size)
+    heal_at_s = LOAN_AT_S + 25
+    ring = start_loan(lambda _, each: each.sent_at_s >= heal_at_s)
+    for time_s, has_failed in (heal_at_s, True), (heal_at_s + 10, False):
+        for link in 3, 5:
+            ring.cluster.link_layer.set_link_failure(link, has_failed)
+        ring.cluster.scheduler.run_until(time_s)
+    assert bool(ring.cluster.routers[1].synchronizer.database.revocations) != is_deferred
+    ring.cluster.scheduler.run_until(heal_at_s + 18)
+    assert all(ring.get_granted_share(router).all() for router in range(6))

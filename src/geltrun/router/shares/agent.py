@@ -83,7 +83,7 @@ class ShareAgent:
         self._view = build_view(*self._view_key)
         self._request: GrantRequest | None = None  # since the floor's last start
         self._floor_at_s = now_s  # the time of that start
-        self._minority_size = 0  # of the largest that it was in at a start of the present floor
+        self._minority_size = 0  # of the largest whose heal has started the present floor
         self._probe: GrantRequest | None = None  # since a failure that no share message follows
         self._probed_links: frozenset[int] = frozenset()  # those that were down before it
         self._confirmed_cut_id = 0  # by this router
@@ -353,9 +353,9 @@ class ShareAgent:
             was_reachable = resize_with_zeros(previous.is_reachable, len(view.is_reachable))
             is_started |= self._held.is_on_floor & (view.is_reachable > was_reachable)
         if is_started.any():
-            self._minority_size *= self._request is not None
-            if not previous.has_majority:
-                self._minority_size = max(self._minority_size, len(previous.ranking))
+            size = np.count_nonzero(is_started) if previous.has_majority else len(previous.ranking)
+            size = min(int(size), len(is_started) - int(size))
+            self._minority_size = max(self._minority_size if self._request else 0, size)
             self._start_floor(is_started, now_s)
         cut_id = cuts.get_confirmed_id(topology, self._inputs.own_down_links)
         self._reports.is_urgent |= cut_id not in (0, self._confirmed_cut_id)

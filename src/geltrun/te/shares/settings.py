@@ -34,7 +34,7 @@ class ShareRuleSettings:
     # The division of an arc.
     unclaimed_floor: float = 0.1  # of the provisioned share; lent for claims, but not as headroom
     headroom: float = 0.4  # of an arc's claims; further spare capacity follows provisioned shares
-    kept_fraction: float = 0.8  # an arc keeps its shares if each has this much of its new one
+    kept_fraction: float = 0.9  # an arc keeps its shares if each has this much of its new one
 
 
 DEFAULT_SHARE_RULE = ShareRuleSettings()
