@@ -468,6 +468,7 @@
 - [A restored log turned four healthy cycles into an outage](restored-machine-invents-controller-outage.md)
 - [A resume accepts a partial result](resume-accepts-partial-result.md)
 - [A resume counts its start as loss](resume-counts-startup-as-loss.md)
+- [Resumed neighbours set a starting router's clock back by 15 s](resumed-neighbours-vote-with-stopped-clocks.md)
 - [Deleted log segments took a driver, a fallback and a takeover with them](retention-forgets-driver.md)
 - [`circuit retire` cut off a drained site while its router restarted](retire-cuts-off-restarting-site.md)
 - [A retirement cut off a small site of a frozen slice](retire-cuts-off-site-beside-frozen-slice.md)

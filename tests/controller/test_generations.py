@@ -285,6 +285,33 @@ def test_announcement_that_waited_on_a_stopped_machine_stops_no_router(is_wall_c
 
 
 @pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="resumed machines vote with their stopped clocks"
+)
+def test_router_that_starts_beside_stopped_machines_admits_nothing_on_their_time():
+    def check_clock():
+        router = cluster.routers[2]
+        error_s = router.read_clock() - cluster.scheduler.now_s
+        assert abs(error_s) < 2 or not router.core.admits_traffic
+
+    cluster = build_cluster(3, slices=(0, 1))
+    cluster.start_nodes()
+    run_cycles(cluster, 0.5)
+    cluster.stop_router(3)
+    hubs = [cluster.routers[0], cluster.routers[1]]
+    for hub in hubs:
+        cluster.set_process_paused(hub, True)
+    run_seconds(cluster, 2)
+    cluster.stop_router(2)
+    cluster.start_router(2)
+    run_seconds(cluster, 13)
+    cluster.extra_checks.append(check_clock)
+    for hub in hubs:
+        hub.boot_offset_s -= 15
+        cluster.set_process_paused(hub, False)
+    run_seconds(cluster, 10)
+
+
+@pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
     reason="a revoked router that boots before all members stops when the first of them returns",
