@@ -669,3 +669,4 @@
 - [Routers with a wrong time stopped those with the right one](wrong-time-revokes-routers.md)
 - [The last heal waited for another slice's advertisements](last-heal-waits-for-other-slices.md)
 - [Three tests that failed now and then](three-races-in-tests.md)
+- [A relay's failure interrupted the loans of distant borrowers](relay-failover-ends-distant-loans.md)

@@ -228,3 +228,21 @@ def test_a_router_that_returns_to_a_new_relay_without_a_reading_ends_no_loan(mon
         ring.cluster.start_router(5)
     ring.cluster.scheduler.run_until(207)
     assert ring.get_granted_share(2)[4] > 0.8
+
+
+def test_a_new_relay_sends_no_rates_before_a_distant_member_has_connected():
+    """Router 2 succeeds router 0, and the stream of router 4 takes 1.5 s to open."""
+
+    def draw_share_delays(receiver, message):
+        if (message.sender, receiver) == (4, 2):
+            first_times_s.setdefault("report", scheduler.now_s + 1.5)
+            return (max(first_times_s["report"] - scheduler.now_s, 0.0),)
+        if isinstance(message, SliceClaims) and message.sender == 2:
+            first_times_s.setdefault("claims", scheduler.now_s)
+        return (0.0,)
+
+    ring, first_times_s = start_loan(), {}
+    ring.draw_share_delays, scheduler = draw_share_delays, ring.cluster.scheduler
+    ring.cluster.stop_router(0)
+    scheduler.run_until(LOAN_AT_S + 20)
+    assert first_times_s["report"] <= first_times_s["claims"]
