@@ -51,6 +51,15 @@ and 107 took 33 (0.65 s) at 50174b84. The relays' 243 solves took 231 CPU s (7.3
 | 64 recorded plans of three slices of `backbone`, through an outage and a cut | -0.005 to +0.02, in 2.2 CPU s instead of 3.1 |
 | 152 recorded jobs of their relays | -0.03 to +1.2, in 4.4 CPU s instead of 6.8 |
 
+The isolation table of `benchmarks.share_guarantee` is as in 0.6.0. The worst other slice, and its traffic toward a flooded site, get 99.7% and 98.6% of static on `demo` (99.7% and 98.4% before),
+and 99.3% on `shared-link`, as before. Only the two floods ran on `abilene-0.9`, with 100.0% and 99.9%. The tables of outages and of fast traffic were not repeated.
+
+### Deployments of 0.6.0
+
+Safe plans use these solves, so provisioning now gives another ID, and a router's recomputed file differs from that of 0.6.0. On `small`, the safe plans carry up to 0.13 points less in one slice.
+With a deployment of 0.6.0 on processes, in one run each, a router with a truncated file admitted traffic after 6 s, and a controller fetched a truncated network file.
+A controller without a standby cannot replace its own file, in either version.
+
 ## What each change gains
 
 Single runs, each against the row before it. Differences under 20% are noise.
