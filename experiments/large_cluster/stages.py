@@ -1,13 +1,12 @@
 """Print when half, 90% and all of the routers had finished each stage of the regions' faults.
 
-    python -m experiments.large_cluster.stages DIRECTORY TIMELINE
+    python -m experiments.large_cluster.stages DIRECTORY TIMELINE OUTAGE_S RETURN_S CUT_S HEAL_S
 
-DIRECTORY is that of ``prepare``, and TIMELINE the output of ``timeline``. The times count from the
-fault's time in ``steps.json``. A controller's or relay's stage counts for its slice's routers.
+DIRECTORY is that of ``prepare``, and TIMELINE the output of ``timeline``. A controller's or relay's
+stage counts for each router of its slice. A stage that ends after WINDOW_S seconds is not counted.
 """
 
 import argparse
-import json
 from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
@@ -20,7 +19,13 @@ from experiments.fault_costs.breakdown import FIRST, LAST, format_quantiles
 from experiments.large_cluster import drill
 from geltrun.storage.deployment import read_network
 
-WINDOW_S = 40
+WINDOW_S = 15  # False timeouts would otherwise be the last changes.
+EVENTS = {  # with their regions
+    "outage": drill.OUTAGE_REGION,
+    "return": drill.OUTAGE_REGION,
+    "partition": drill.PARTITIONED_REGION,
+    "heal": drill.PARTITIONED_REGION,
+}
 
 
 class Stage(NamedTuple):
@@ -99,15 +104,15 @@ def main() -> None:
     )
     parser.add_argument("directory", type=Path)
     parser.add_argument("timeline_path", type=Path)
+    parser.add_argument(
+        "times_s", type=float, nargs=len(EVENTS), help=f"from cycle 0 to: {', '.join(EVENTS)}"
+    )
     options = parser.parse_args()
     network = read_network(options.directory / "deployment")
     timeline = Timeline(options.timeline_path, network.router_slice)
-    regions = {"region outage": drill.OUTAGE_REGION, "partition": drill.PARTITIONED_REGION}
-    for step in json.loads((options.directory / "steps.json").read_text()):
-        if (name := step["name"]) in regions:
-            is_affected = drill.assign_regions(network.topology) == regions[name]
-            print_stages(timeline, name, is_affected, step["start_s"])
-            print_stages(timeline, f"end of the {name}", is_affected, step["end_s"])
+    router_region = drill.assign_regions(network.topology)
+    for (name, region), start_s in zip(EVENTS.items(), options.times_s, strict=True):
+        print_stages(timeline, name, router_region == region, start_s)
 
 
 if __name__ == "__main__":

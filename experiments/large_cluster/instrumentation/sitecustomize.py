@@ -95,7 +95,7 @@ def wrap_method(method, expressions: dict[str, str]):
         for name, read_variable in list(readers.items()):
             try:
                 value = read_variable(self)
-            except (AttributeError, TypeError, ValueError):
+            except Exception:  # noqa: BLE001 (the trace must not stop a node)
                 readers.pop(name, None)
                 continue
             if name not in last_values or last_values[name] != value:
