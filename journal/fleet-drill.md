@@ -169,3 +169,33 @@ That wait, in which the winner must fence the other side, is the next thing to s
 With a core per router the routers use 6% of it, and a region's return still takes 40 s. The earlier runs kept no times of the stages, so the causes are guesses from the code.
 Which wait or computation is on the critical path of the outage, the return, the partition and the heal? One machine has no round trips and saturates at this size, and fewer routers have fast solves.
 So `prepare --short` has only those four events, in six cycles, on the same number of machines. `instrumentation/` records when each core's state changes. The commands are rehearsed on the demo first.
+
+## The short drill
+
+At 41c96333, with seed 9703, on 219 machines: five routers on five cores, and four cores for each controller. Round trips between the regions were 50 to 200 ms.
+The hypervisor withheld a third of the CPU time that the machines asked for, and a router used 6% of its core. It is one run.
+Throughput stayed within 1% of the optimum 23, 70, 19 and 47 s after the four events. The worst cycle carried 95.9% of central, and the cycle's p99 was 4.3 s.
+
+We had expected the chain of waits for quiet, and flooding. Flooding took 0.3 to 0.5 s, and the rate limits were back 11 s after the return and 6 s after the heal. The rest of the time went to late solves.
+
+| Event | On the critical path | Seconds |
+| --- | --- | --- |
+| outage | `liveness.HOLD_TIME_S`: the machines reset their connections, and a closed stream waits for a restart. A silent neighbour takes 0.7 s | 3.3 |
+| | `REVOCATION_DELAY_S`, a solve beside the campaign, and two phases | until 7.6 |
+| | each relay solved two or three times in a row, for up to 8.5 s, and controllers replanned after each transfer | until 17 |
+| return | `HealChecks` held the links until the last router had synchronized, although 90% had at 3.1 s | until 4.3 |
+| | restored routings waited for the slice's last fence | until 5.8 |
+| | the leader of 114 returning routers ran no pass for 4.3 s, so the restarted controller deposed it. It had queued five polls per router, each with a handshake and a whole status. That cause is from the code, not from a profile | until 10.3 |
+| | solves that began with the outage's shares or links took 4 to 8 s, and their results lowered the restored rate limits: 130 to 109 Tbps in one slice | until 33 |
+| partition | the first solve began before `RouterMonitor` had the disconnected routers, and was wasted. Standbys on the other side led after 6.2 to 7.2 s | until 7.5 |
+| | two bids in a row; a new relay's first one took 4 to 6 s | until 20 |
+| heal | in slices with two leaders, the loser's routers were revoked at once, and the winner sent no plan until it had fenced them. One slice fell from 44 to 3 Tbps | until 4.6 |
+| | bids that began in the half-healed network took 5 to 12 s, and twice over 20 s. One then lowered its own slice's limits from 110 to 96 Tbps for 17 s | until 45 |
+
+A cycle without faults took 1.25 s: a solve of 0.2 to 0.35 s, or up to 1.4 s in the two overloaded slices, and two phases of 0.25 to 0.5 s. The standby won the first election in four slices, and is a region further from its routers.
+Such a cycle carries 99.2 to 99.4% of the optimum. So a change of traffic or a false timeout can restart the clock of a recovery, and eight groups of false timeouts came in six minutes.
+
+## The question for the run after the speed-ups
+
+Solves are now faster and can be cancelled, returning routers get plans one by one, and a large cut heals as one change. Those changes were measured on one machine, without round trips.
+What are the four recovery times now, and do the five promises still hold? The run repeats the 14 cycles on 227 machines, with a seed that no change has seen.
