@@ -199,3 +199,63 @@ Such a cycle carries 99.2 to 99.4% of the optimum. So a change of traffic or a f
 
 Solves are now faster and can be cancelled, returning routers get plans one by one, and a large cut heals as one change. Those changes were measured on one machine, without round trips.
 What are the four recovery times now, and do the five promises still hold? The run repeats the 14 cycles on 227 machines, with a seed that no change has seen.
+
+## After the speed-ups
+
+At 6df69607, with seed 9784, on 227 machines and with the trace of `instrumentation/`. **The throughput promise was violated:** the cycle with both the partition and its heal carried 92.5% of central. The other four held.
+**No target was met, and these runs show no gain in the recovery times.** Each column is one run on its own seed and machines, so none isolates the changes. We did not run the old code on this seed.
+
+| | Target | e9775738, seed 9517 | 41c96333, short, seed 9703 | 6df69607, seed 9784 |
+| --- | --- | --- | --- | --- |
+| withheld of the CPU time asked for | | 25% | 33% | 47% |
+| stays within 1% of the optimum after the outage, s | 5 | 23 | 23 | 21 |
+| the return | 8 | 40 | 70 | 41 |
+| the partition | 5 | 13 | 19 | not in its 45 s |
+| the heal | 6 | 29 | 47 | 52 |
+| lost in the outage; return; partition; heal, Tb | | 407; 867; not kept; 1,376 | 300; 1,227; 402; 1,378 | 260; 929; 385; 1,878 |
+| the cycle of the outage and return, of central | 99% | 96.6% | 95.9% | 96.9% |
+| the cycle of the heal | 99% | 96.3%, without the partition | 96.1% | **92.5%** |
+| cycle latency, p50 and p99, s | p99 1.5 | 1.3, 4.8 | 1.2, 4.3 | 1.6, 4.7 |
+| a relay's solve after an event: slowest, s | | | 23 | 5.6 |
+| plans per router and cycle | | 17.3 | 19.0 | 15.1 |
+
+The outage counts from the power loss, and includes the 3 s for which a neighbour waits after a reset connection. On this seed a cycle without a large fault carries only 99.0 to 99.4% of the optimum.
+So each change of traffic ends below 99%, and the four times mostly measure that margin: even a standby's return, at 285 s, has 16 s. Nine tenths of the avoidable loss had stopped 3.6 s after the outage and 9.4 s after the partition.
+
+    python -m experiments.large_cluster.stages DIRECTORY RUN/timeline.tsv 369.9 410 485.2 530.7
+
+Seconds until half, 90% and all of the routers concerned had finished, in the short drill and in this run:
+
+| Event | Stage | 41c96333 | 6df69607 |
+| --- | --- | --- | --- |
+| outage | neighbour lost | 3.4, 3.5, 3.8 | 3.4, 3.7, 4.2 |
+| | election won | 5.9, 6.4, 6.4 | 6.9, 7.0, 7.0 |
+| return | process started | 1.3, 1.8, 2.3 | 1.6, 2.1, 2.5 |
+| | synchronized | 2.6, 3.1, 4.3 | 3.1, 3.6, 4.6 |
+| | links up | 4.2, 4.5, 5.6 | 4.5, 4.7, 6.5 |
+| | admits traffic | 5.9, 10.3, 10.4 | 4.7, 5.1, 6.3 |
+| | has all grants | 7.5, 7.5, 7.6 | 8.7, 8.7, 8.7 |
+| partition | neighbour lost | 0.8, 1.0, 1.2 | 0.4, 0.6, 0.9 |
+| | election won, for the routers outside the region | 6.3, 7.2, 7.2 | 5.0, 6.8, 6.8 |
+| heal | the region's links up | 1.1, 1.4, 2.5 | 1.4, 1.5, 5.5 |
+| | its first fence | 0.4, 2.1, 2.9 | 5.1, 5.5, 5.8 |
+| | its first plan | 3.3, 4.7, 5.7 | 6.3, 7.6, 7.8 |
+| | has all grants, outside it | 3.0, 3.1, 3.2 | 6.6, 6.6, 6.7 |
+
+The return's rows are not alike: in this run one slice lay wholly in the region. It resumed its stored plans, but on the floor, so its rate limits were 3 of 77 Tbps until the grants came at 8.7 s.
+
+### Why the heal violated the promise
+
+Three slices with 240 Tbps of the traffic had a leader on each side. The losers yielded, and their routers were revoked, within 0.5 s. The winners' first fences reached the other side after 2.5 to 5.8 s, and most were refused once for their `previous_election_id`.
+In two slices the loser took over again meanwhile, after 5.0 and 5.6 s. So first plans came after 6.1 to 7.4 s, and until then those slices had rate limits of about 130 Tbps. The heal came 9 s before the end of a cycle that had already lost 385 Tb, and whose optimum was low.
+
+**We did not establish why the fences were late.** A controller now keeps one open poll per disconnected router, so a fence may wait behind a call from the partition. But the winners' event loops also had gaps of up to 3 s, on the busiest hosts of any run,
+and 18 false timeouts came 3 s after the heal. The first run on 227 machines had the same symptom.
+
+### What stands in the way
+
+With a core per router, a limit is one detection, a relay's solve and a transfer beside a campaign, a controller's solve and two phases: about 4 s with today's solves of 0.6 to 1 s, and 7 s after reset connections. A return adds 3 s for the start and synchronization.
+
+1. **A heal revokes one side before the winner can send a plan.** Restoring that side's routings first, or keeping the loser from taking over while the winner campaigns, would remove most of the heal's loss.
+2. **The margin of the steady state.** A recovery cannot stay within 1% of the optimum while quiet cycles barely do.
+3. **Rollouts follow each other.** A cycle's median rollout takes 1.4 to 2.3 s, and each replan goes to all routers of the slice in two phases. A router's median use of its core is 5%, and a controller's 32%.
