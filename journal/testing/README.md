@@ -58,3 +58,4 @@
 - [A second reading of the faster controller](review-of-the-faster-controller.md)
 - [Second reading of the heal barrier and the group's start](second-reading-of-the-heal-barrier.md)
 - [Running beside 0.6.0 after the speed work](upgrade-after-the-speed-work.md)
+- [Random machine faults after the speed-ups](random-faults-after-the-speed-ups.md)

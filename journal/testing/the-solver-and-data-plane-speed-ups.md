@@ -15,11 +15,11 @@ One bug: [a late renewal waited for its round](../bugs/late-renewal-waits-for-it
 | The same sequences for a relay's bids | no exception; carried traffic -0.01% on average, and -0.38% at worst |
 | The backward search against the forward one, for all pairs of `fleet` with weights of 0 and infinity, and hop limits of 3, 6 and 14 | equal pairs and weights; each path enters its site once |
 
-None of these ran as processes. The backup policies and the cancellation were only read.
+None of these ran as processes. The backup policies, the cancellation and the commits after 50174b84 were only read.
 
 ## Leads
 
-- The solution from before an outage is the latest one with the most live arcs. While any bundle stays down it is not replaced, so the warm start after a later outage can be days old. It only costs churn and sweeps, and the sequences above include it.
+- While any bundle stayed down, the solution from before an outage was never replaced, so a later warm start could be days old. A later change renews it unless an outage lasts.
 - A new path is dropped if it gains under 3% of its round's mean. A small pair may so keep a congested path in a relay's solve or a joint one.
 - `SolverStatus.SOLVED` now also covers a gap that missing paths or small overloads explain, so the warning about a gap is rarer.
 
