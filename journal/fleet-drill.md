@@ -249,8 +249,8 @@ The return's rows are not alike: in this run one slice lay wholly in the region.
 Three slices with 240 Tbps of the traffic had a leader on each side. The losers yielded, and their routers were revoked, within 0.5 s. The winners' first fences reached the other side after 2.5 to 5.8 s, and most were refused once for their `previous_election_id`.
 In two slices the loser took over again meanwhile, after 5.0 and 5.6 s. So first plans came after 6.1 to 7.4 s, and until then those slices had rate limits of about 130 Tbps. The heal came 9 s before the end of a cycle that had already lost 385 Tb, and whose optimum was low.
 
-**We did not establish why the fences were late.** A controller now keeps one open poll per disconnected router, so a fence may wait behind a call from the partition. But the winners' event loops also had gaps of up to 3 s, on the busiest hosts of any run,
-and 18 false timeouts came 3 s after the heal. The first run on 227 machines had the same symptom.
+**We did not establish why the fences were late.** The winners' event loops ran no pass for up to 3 s, on the busiest hosts of any run, and one solved beside its campaign, which is new. 18 false timeouts came 3 s after the heal.
+We suspected the new limit of one open poll per disconnected router, but by the code it had ended 1 to 2 s after the heal. The first run on 227 machines had the same symptom.
 
 ### What stands in the way
 

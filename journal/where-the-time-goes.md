@@ -118,3 +118,59 @@ Two runs of the later source had no such failure. The cause was not traced, so i
 ## The question during the work on speed
 
 Which part is the largest after each group of changes, and does the return still collapse? `fleet` needs 32 cores that run nothing else, which the development machine did not have. So one other machine repeated the method above.
+
+These are all of those runs but one, whose ports were in the machine's ephemeral range. They have seed 9702, on which the changes were tuned, and all but the last have `--profile`. Many changes lie between any two, so no row isolates one.
+
+| Commit | CPU s of a quiet cycle | Outage: s; CPU s | Return: s; CPU s | Seen in it |
+| --- | --- | --- | --- | --- |
+| c744f4b3 | 307 | 18.7; 545 | 31.5; 912 | the new search for half-healed links took 13% of the routers' time. Saves took up to 7 s |
+| 7e4a13cf | 282 | 20.3; 552 | 27.4; 814 | revocations ended one by one, after 6 to 15 s |
+| 50174b84 | 268 | 11.8; 347 | **over 60;** 1,722 | a returning island of two routers flooded a cut, which put all routers on the floor. Flooded requests and a revocation of all loans followed |
+| ef6e68e0 | not measured | 13.3; 405 | 43.8; 1,063 | longer timeouts for a group: no revocation |
+| 2913681d | not measured | 19.9; 485 | 30.5; 816 | islands count as returning: no cut in the return. The hypervisor withheld 6% |
+
+## After the speed-ups
+
+Commit ca110262, with the command and seed of the first table but `--start-delay 40`, on another machine of that type. Its hypervisor withheld 4% of the cores' time. It is one run, and has no profile. Each cell has 76a24948 first.
+
+| `fleet` | Cycle | Outage | Return |
+| --- | --- | --- | --- |
+| **Time,** s | 1.56 → **1.43** | 22.5 → **17.4** | over 120 → **38.6**; first at 30.2 |
+| **Limit,** as above | 0.43 | 1.1 | 1.7 |
+| Time over limit | 3.6 → 3.3 | 20 → 16 | about 70 → 23 |
+| *Stages of all running routers* | | | |
+| First local repair | | 0.29, 0.70, 2.6 → 0.36, 0.76, 2.4 | |
+| First solve of the slice | 0.39, 0.57, 0.57 → 0.36, 0.41, 0.41 | 6.7, 11.5, 15.3 → 5.8, 9.3, 9.3 | |
+| First plan durable | 0.59, 0.85, 1.38 → 0.89, 1.00, 1.36 | | |
+| First plan acknowledged | 0.73, 1.05, 1.56 → 1.34, 1.41, 1.43 | 8.2, 17.1, 18.6 → 6.9, 13.6, 14.3 | |
+| First change of shares | | 10.4, 11.2, 19.8 → 4.9, 6.4, 11.3 | 19.5, 32.6, 109 → 15.6, 18.4, 26.7 |
+| *Stages of the returning routers* | | | |
+| Process started | | | 6.2, 8.3, 10.5 → 4.7, 5.5, 6.8 |
+| Fenced | | | 19.9, 40.2, 64.4 → 11.4, 19.4, 23.0 |
+| Last change of a link | | | 24.0, 32.6, 95.0 → 14.1, 14.8, 16.6 |
+| Admits traffic | | | 79.3, 92.5, 116 → 20.1, 25.9, 27.2 |
+| First plan acknowledged | | | 82.9, 95.4, 117 → 20.8, 26.2, 27.7 |
+| Has all grants | | | 79.9, 84.1, 87.3 → 26.6, 27.3, 27.5 |
+| *Routers' time up to the 90%* | 2 s | 18 → 14 s | 85 → 23 s |
+| Computing | 1.5 → 1.3% | 2.6 → 2.3% | 2.4 → 2.0% |
+| In the kernel | 0.3 → 0.4% | 0.3% | 0.3% |
+| Waiting in a save | 1.0 → 29% | 3.6 → 5.1% | 3.1 → 7.9% |
+| Runnable, waiting for a core | 21 → 20% | 66 → 53% | 82 → 52% |
+| Idle | 77 → 50% | 28 → 40% | 12 → 38% |
+| Controllers now: on a core; waiting for one; idle | 30; 18; 52% | 28; 43; 29% | 24; 58; 18% |
+| Busy cores, of 32 | 22 → 21 | 29 → 25 | 31 → 27 |
+| *Work* | | | |
+| CPU s above the idle rate | | 574 → 434 | 3,100 → 948 |
+| Messages above the idle rate | | 149,000 → 133,000 | 444,000 → 269,000 |
+| CPU s of a whole cycle of 60 s | 483 → 308 | | |
+| Acknowledged plans; refits, per router | 2 | 7; 23 → 7; 24 | 9; 63 → 14; 46 |
+| A controller's solve now: median and slowest 1%, wall s | 0.25, 0.32 | 0.65, 3.0 | 0.68, 3.0 |
+| A relay's solve now | none | 1.0, 3.4 | 0.23, 4.0 |
+| A save now | 0.016, 0.64 | 0.025, 0.72 | 0.032, 2.3 |
+
+No link exceeded 100%, and durability held. The return no longer collapses, but **its cycle still carries only 85% of the optimum;** the next one carries all of it. The return falls on a cycle's start, where controllers repeat their revocations, which is the worst time.
+
+The last ones were again whole slices: all 75 in the outage and all 100 in the return were of one slice, with the usual neighbours, traffic and CPU time. In the cycle they were of several slices. Saves were slow in it, and we did not find out why; in the three quiet cycles above, the median acknowledgment took 0.8 to 0.9 s.
+
+**What stands in the way of twice the limit** is the number of messages. An outage causes 133,000 where 1,500 would do, and they cost 3 ms of CPU time each, so 32 cores need 14 s. Most are link state, whose rate stays at three times the idle one until the controllers' revocations have ended.
+In the last profile, no function had over 7% of the routers' time by itself. A quiet cycle has 160,000 link-state messages, and the routers use 4.6 cores for it.
