@@ -46,4 +46,21 @@ Every router then advertises twice, which explains the messages. Loans resume on
 
 The hypervisor withheld 40 to 230 CPU s of each of these sets, and the analysis of one more run of 0.6.0 crashed. Two runs of 41c96333 on seed 9701 did not revoke, even beside a busy loop.
 
-**Still open:** on seed 9601, a router revoked all loans 5 or 6 s after the *heal*, in one of two runs of af461f38 and in the one run of f45b2897. That heal took 10 s or more, and the others 5.5 to 6.8 s.
+**Left by that fix:** on seed 9601, a router revoked all loans 5 or 6 s after the *heal*, in one of two runs of af461f38 and in the one run of f45b2897. That heal took 10 s or more, and the others 5.5 to 6.8 s.
+Commit 9a7d1e0a lengthens the timeouts on the larger side of a heal too, but this seed was not run again.
+
+## The published table of efd22af3
+
+Medians and worst runs of the cluster `events` of `experiments.fault_costs.table`, on seeds 9601 to 9603:
+
+| Event | Time | Loss | Target |
+| --- | --- | --- | --- |
+| One router stops | 0.2 (2.6) s | 14 (20) Tb | |
+| It returns | 1.3 (1.6) s | 26 (27) Tb | 2 s: met. 20 Tb: **missed** |
+| 45 routers pause | 7.2 (7.2) s | 84 (152) Tb | 6 s: **missed** |
+| They resume | 7.7 (9.8) s | 1,103 (1,121) Tb | |
+| 45 routers stop | 5.5 (7.4) s | 57 (122) Tb | 6 s: met in two runs |
+| They return | 14.3 (14.6) s | 2,098 (2,326) Tb | 8 s, 1,500 Tb: **missed** |
+| 45 routers are cut off | 12.7 (13.0) s | 133 (239) Tb | 6 s: **missed** |
+| The cut heals | 11.7 (12.6) s | 1,350 (1,431) Tb | |
+| All restart at once | 17.1 (34.0) s | 7,750 (8,277) Tb | 20 s: met in two runs |
