@@ -69,4 +69,9 @@ An earlier round with seed 9801 compared 0.6.0 with 38611163, which had about ha
 ## Throughput and fault schedules
 
 Eighteen of the published workloads were simulated with seed 101 at 41c96333, before the changes, and at af461f38 with the same deployments. Each stayed within 0.01 points of the optimum's percentage, except that `safe-plans` rose from 97.20 to 97.41%.
-Release 0.6.0 has no failure in the 2,000 mixed fault schedules from seed 57000000, which take 4.4 core-hours.
+Release 0.6.0 has no failure in the 2,000 mixed fault schedules from seed 57000000, which take 4.4 core-hours. Neither has 9a7d1e0a, the final source, on the same seeds.
+Two other seeds violated `clock` during the work. Both causes are older, and have scripted expected failures.
+
+At 9a7d1e0a, with its own deployments, those 18 workloads are at most 0.02 points below 41c96333, and `safe-plans` is 0.11 above.
+Of the [command sequences](command-sequences.md) 0 to 499, 25 have a violation, where f2bc1df7 had 29. Harmless refusals rose from 43 to 50; we did not trace that, and many other changes lie between those commits.
+Seeds 973 and 374 now pass. We did not find out why, so their causes count as open.

@@ -670,3 +670,4 @@
 - [The last heal waited for another slice's advertisements](last-heal-waits-for-other-slices.md)
 - [Three tests that failed now and then](three-races-in-tests.md)
 - [A relay's failure interrupted the loans of distant borrowers](relay-failover-ends-distant-loans.md)
+- [A heal between two leaders violates the throughput promise](heal-with-two-leaders-violates-throughput.md)

@@ -59,3 +59,4 @@
 - [Second reading of the heal barrier and the group's start](second-reading-of-the-heal-barrier.md)
 - [Running beside 0.6.0 after the speed work](upgrade-after-the-speed-work.md)
 - [Random machine faults after the speed-ups](random-faults-after-the-speed-ups.md)
+- [Testing the faster recovery on processes](the-faster-recovery-on-processes.md)
