@@ -1,6 +1,6 @@
 # A second reading of the faster controller
 
-A helper that did not write them read the controller's changes of the speed work, from e621a9cf to 5b8a2660. It found no bug.
+A second reader (a model), who did not write them, read the controller's changes of the speed work, from e621a9cf to 5b8a2660. It found no bug.
 
 ## What was read
 
