@@ -4,6 +4,7 @@ import logging
 from functools import cache, partial
 from itertools import chain
 
+import numpy as np
 import pytest
 
 from benchmarks.fault_schedules import check_schedule
@@ -109,6 +110,37 @@ def test_a_restart_of_the_agent_loses_no_traffic(router, share_mode):
         assert compute_admitted_rate(cluster, router, device.state.policies) > 0.97 * expected_gbps
         assert not any(each.state.blocked_links for each in devices.values())
     assert device.state.config is not config
+
+
+@pytest.mark.parametrize(
+    ("slice_count", "spread_s"),
+    [
+        (1, 0.0),
+        (4, 0.8),
+        pytest.param(
+            4,
+            1.5,
+            marks=pytest.mark.xfail(
+                reason="A starting router waits only 1 s for a neighbour that restarts too.",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_agents_that_restart_together_throttle_no_device(slice_count, spread_s):
+    def compute_rates():
+        return np.array(
+            [compute_admitted_rate(cluster, r, devices[r].state.policies) for r in devices]
+        )
+
+    cluster, devices = start_cluster(ShareMode.DYNAMIC)
+    expected_gbps = compute_rates()
+    for router in np.flatnonzero(cluster.deployment.network.router_slice < slice_count).tolist():
+        cluster.crash_process(cluster.routers[router], delay_s=1.0 + spread_s * (router % 2))
+    for _ in range(300):
+        advance_time(cluster, 0.02)
+        assert (compute_rates() > 0.97 * expected_gbps).all()
 
 
 def test_a_restarted_router_uses_its_grants_before_it_has_metered_its_traffic():

@@ -49,6 +49,14 @@ class RouterShares:
     is_below_provisioned: bool = False  # on one of those
 
 
+class SavedShares(msgspec.Struct, frozen=True, array_like=True):
+    """What a router's process leaves for the next one. See ``router.shares.grants``."""
+
+    granted_units: bytes  # of ``RouterShares``
+    deployment_hash: bytes  # of ``ShareConfig``
+    cut_ids: frozenset[int]  # those that ``granted_units`` already obey
+
+
 def quantize_shares(share: FloatArray) -> IntArray:
     return (np.minimum(share, 1.0) * SHARE_UNIT_COUNT).astype("<u2")
 

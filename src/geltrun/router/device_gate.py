@@ -160,6 +160,10 @@ class DeviceGate:
         return not self._list_batches()
 
     @property
+    def is_start_delayed(self) -> bool:
+        return self._start_by_s > -math.inf
+
+    @property
     def is_withdrawn(self) -> bool:
         return any(self._now_s >= batch.withdraw_at_s for batch in self._list_batches())
 

@@ -47,6 +47,7 @@ from geltrun.router.pauses import MAX_READING_INTERVAL_S
 from geltrun.router.sequencer import Sequencer
 from geltrun.router.shares.solver_process import SolverProcess
 from geltrun.storage.event_log import EventLogWriter
+from geltrun.storage.saved_shares import REFRESH_INTERVAL_S, SavedSharesFile
 from geltrun.storage.store import SqliteStore, StoreError
 from geltrun.storage.worker_thread import WorkerThread
 from geltrun.te.shares.jobs import BidResult
@@ -99,7 +100,11 @@ class RouterRuntime:
             if isinstance(data_plane, DataPlane)
             else DriverAdapter(data_plane, self, self._finish_apply, self._record_state_loss)
         )
-        self._sequencer = Sequencer(self._core, node_clock, has_gate=self._driver is not data_plane)
+        has_gate, self._shares_file = self._driver is not data_plane, SavedSharesFile(store.path)
+        saved_shares = self._shares_file.take_shares()
+        self._sequencer = Sequencer(
+            self._core, node_clock, True, has_gate, saved_shares if has_gate else None
+        )
         self.is_withdrawn = False  # see ``device_gate``
         self._solver = SolverProcess(
             settings.class_priority,
@@ -160,6 +165,8 @@ class RouterRuntime:
                 driver.run(self) if isinstance(driver, DataPlane) else driver.run_forever()
             )
             tasks.create_task(self._expire_first_report())
+            if self._sequencer.gate:
+                tasks.create_task(self._refresh_saved_shares())
 
     async def process_request(self, request: RouterRequest) -> RouterReply:
         """Raise ``QueueFullError`` past the bound. Cancelling the call interrupts no write."""
@@ -323,6 +330,11 @@ class RouterRuntime:
     async def _expire_first_report(self) -> None:
         await asyncio.sleep(self.data_plane.first_report_timeout_s)
         self._confirm_signal()  # A driver may report only changes.
+
+    async def _refresh_saved_shares(self) -> None:
+        while True:
+            self._shares_file.write_shares(self._sequencer.saved_shares)
+            await asyncio.sleep(REFRESH_INTERVAL_S)
 
     def _confirm_signal(self) -> None:
         if self._synchronizer.is_signal_unknown:
@@ -550,6 +562,8 @@ class RouterRuntime:
     def _publish_output(self, now_s: float, defers_shares: bool) -> None:
         """Pass the core's output on to the store, neighbours, data plane, watchers and timers."""
         output = self._sequencer.advance(now_s, defers_shares)
+        if self._sequencer.saved_shares != self._shares_file.shares:
+            self._shares_file.write_shares(self._sequencer.saved_shares)
         if self.config is not self._core.forwarding_config:
             self._follow_config()
         if output.record is not None:

@@ -30,7 +30,7 @@ from geltrun.model.messages import (
     StepReport,
     is_status_poll,
 )
-from geltrun.model.shares import Envelope, MemberReport, ShareMessage
+from geltrun.model.shares import Envelope, MemberReport, SavedShares, ShareMessage
 from geltrun.router.bundles import find_partial_failures
 from geltrun.router.core import PendingWrite, Router
 from geltrun.router.device_gate import Action, DeviceGate
@@ -67,11 +67,17 @@ class Output:
 
 class Sequencer:
     def __init__(
-        self, router: Router, clock: NodeClock, has_share_agent: bool = True, has_gate: bool = False
+        self,
+        router: Router,
+        clock: NodeClock,
+        has_share_agent: bool = True,
+        has_gate: bool = False,
+        saved_shares: SavedShares | None = None,
     ) -> None:
         """Without a share agent, the adapter sets the router's shares.
 
         Without a gate, it applies ``get_desired_state()`` at once, before it sends any output.
+        With one, it saves ``saved_shares`` for the next process before it sends any.
         """
         self._router = router
         self._synchronizer = router.synchronizer
@@ -85,6 +91,7 @@ class Sequencer:
         self._status_pacer = StatusPacer(router.synchronizer.database)
         self._has_share_agent = has_share_agent
         self.share_agent: ShareAgent | None = None  # None while the router starts
+        self.saved_shares = self._previous_shares = saved_shares
         self._reading_gbps: FloatArray | None = None
         self.steps = StepDetector(router.settings)
         self._share_inbox: dict[object, ShareMessage] = {}
@@ -271,8 +278,14 @@ class Sequencer:
 
     def _pass_gate(self, gate: DeviceGate, output: Output, now_s: float) -> Output:
         """Hold the status and the envelopes of ``output``, and return those that are released."""
-        units = self._router.shares.granted_units
-        is_on_floor = bool(units) and not any(units)
+        is_on_floor = False
+        if agent := self.share_agent:
+            self.saved_shares = agent.build_saved_shares()
+            is_on_floor = gate.is_start_delayed and agent.awaits_first_grants
+            if is_on_floor and any(agent.shares.granted_units):
+                # Its saved shares lack only the loans, for which no other router should wait.
+                messages = (message for _, message in output.envelopes)
+                is_on_floor = not self._unheld_actions and all(map(_only_requests_grants, messages))
         gate.set_desired(self.get_desired_state(), self._router.admits_traffic, is_on_floor, now_s)
         statuses, envelopes = self._released_statuses, self._released_envelopes
         actions, self._unheld_actions = self._unheld_actions, []
@@ -306,7 +319,10 @@ class Sequencer:
     def _start_share_agent(self, now_s: float) -> None:
         inputs, is_first_start = self._router.get_share_inputs(), self._router.is_first_start
         lead_s = self._router.forwarding.limits.expiry_lead_s
-        self.share_agent = ShareAgent(inputs, self._router.settings, now_s, is_first_start, lead_s)
+        saved_shares, self._previous_shares = self._previous_shares, None
+        self.share_agent = ShareAgent(
+            inputs, self._router.settings, now_s, is_first_start, lead_s, saved_shares
+        )
         if self._reading_gbps is not None:
             self.share_agent.record_reading(self._reading_gbps, now_s)
 

@@ -6,7 +6,7 @@ from typing import Protocol
 from geltrun.model.device import NO_LIMITS, DesiredState
 from geltrun.model.events import EventSink
 from geltrun.model.node import NodeId
-from geltrun.model.shares import ShareMessage
+from geltrun.model.shares import SavedShares, ShareMessage
 from geltrun.model.write_marker import WriteMarker
 
 WRITE_DURATION_S = 0.002
@@ -33,6 +33,7 @@ class Machine:
     boot_count: int = 0
     wall_clock_error_s: float = 0.0  # the sum of its steps
     device: Device | None = None  # without one, a router's state is in force at once
+    saved_shares: SavedShares | None = None  # unlike the real file, they never get too old
 
     @property
     def marker(self) -> WriteMarker:

@@ -154,7 +154,9 @@ class RouterProcess(Process):
         self.expires_at_s = math.inf  # true time; the data plane then stops admitting
         self._ingress_state: IngressState | None = None
         has_share_agent = cluster.share_network is not None
-        self.sequencer = Sequencer(self.core, self.clock, has_share_agent, bool(machine.device))
+        shares = machine.saved_shares if machine.device and machine.device.is_running() else None
+        has_gate = bool(machine.device)
+        self.sequencer = Sequencer(self.core, self.clock, has_share_agent, has_gate, shares)
 
     @property
     def status(self) -> RouterStatus:
@@ -227,6 +229,7 @@ class RouterProcess(Process):
         if output.record is not None:
             self._start_write(output.record)
         if (gate := self.sequencer.gate) and self.machine.device:
+            self.machine.saved_shares = self.sequencer.saved_shares
             self.cluster.link_layer.set_withdrawn(self.node.index, gate.is_withdrawn)
             if output.state:
                 self.machine.device.start_apply(output.state)

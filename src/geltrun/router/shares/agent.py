@@ -29,6 +29,7 @@ from geltrun.model.shares import (
     PackedArray,
     RelayUpdate,
     RouterShares,
+    SavedShares,
     ShareMessage,
     ShareMode,
 )
@@ -58,6 +59,7 @@ class ShareAgent:
         now_s: float,
         is_first_start: bool,
         expiry_lead_s: float = 0.0,
+        saved_shares: SavedShares | None = None,
     ) -> None:
         """At the start of cycle 0, every owner implicitly grants the provisioned shares."""
         start_at_s = settings.epoch_s if is_first_start else now_s
@@ -97,8 +99,19 @@ class ShareAgent:
         self._update_view(now_s)
         if not is_first_start:
             self._restart(now_s)
+            self._restore_shares(saved_shares)
         self._update_advertisements(now_s)
         self._update_shares(now_s)
+
+    @property
+    def awaits_first_grants(self) -> bool:
+        """Whether it is on the floor of every owner that it reaches."""
+        is_limited = self._find_limited_owners(self._ran_at_s)
+        return bool(self.shares.granted_units and (is_limited == self._view.is_reachable).all())
+
+    def build_saved_shares(self) -> SavedShares:
+        deployment_hash = self._config.deployment_hash.tobytes()
+        return SavedShares(self.shares.granted_units, deployment_hash, self._cuts.known_ids)
 
     def record_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
         """Take the noisy rates offered to each site, by class if there are any; NaN if lost."""
@@ -367,6 +380,15 @@ class ShareAgent:
         # A reset can date from a clock so far ahead that no headend has accepted its grants.
         issued_at_s = min(self._resets.own_reset.time_s, now_s + 2 * self._timing.clock_margin_s)
         self._owner = ShareOwner(self._config, self._timing, issued_at_s, is_first_start=False)
+
+    def _restore_shares(self, saved: SavedShares | None) -> None:
+        if (
+            saved
+            and len(saved.granted_units) == self._held.floor_units.nbytes
+            and saved.deployment_hash == self._config.deployment_hash.tobytes()
+            and saved.cut_ids >= self._cuts.known_ids
+        ):
+            self._held.set_floor_units(np.frombuffer(saved.granted_units, "<u2"))
 
     def _start_floor(self, is_started: BoolArray, now_s: float) -> None:
         fresh_at_s = self._held.start_floor(is_started, now_s)

@@ -15,6 +15,10 @@ those owners' arcs it then uses only the *floor*, until one of these happens:
 - As a relay, it gets a grant that echoes its *challenge*, and so is later too.
 - It gets a grant that is later by the clock, or every lease in its name has ended.
 
+A device keeps forwarding while its agent restarts. That agent therefore saves its shares before
+each acknowledgment. Without a new cut, only it has acknowledged in its name, so the next process
+takes those shares, up to the provisioned ones, as its floor.
+
 A *revocation* until ``t`` ends all loans that any lease until ``t`` could cover. Once every headend
 has heard of it, those leases have no purpose and end too.
 """
@@ -53,6 +57,7 @@ class HeldGrants:
         self._units_key: list[bytes]  # what ``_units`` and ``_is_borrowing`` were computed from
         self._load_config(config)
         self._share_units = self.provisioned_units
+        self.floor_units: IntArray = np.zeros_like(self.provisioned_units)  # [arc]
         # Each owner's grant expires at its own time, and costs a refit. To share one, loans may be
         # returned this much earlier, and lent shares taken back this much later.
         self.expiry_batch_s = 0.0
@@ -79,6 +84,7 @@ class HeldGrants:
         self._time_s = np.pad(self._time_s, ((0, 0), (0, missing_count)), constant_values=-np.inf)
         self._time_s = self._time_s[:, :router_count]
         self._share_units = resize_with_zeros(self._share_units, len(self._arc_owner))
+        self.floor_units = np.zeros_like(self.provisioned_units)
         is_changed = config.deployment_hash != resize_with_zeros(
             previous.deployment_hash, router_count
         )
@@ -96,7 +102,11 @@ class HeldGrants:
         """Return when the others have heard of this router's return, on any of their clocks."""
         fresh_at_s = now_s + FLOODING_BOUND_S + self._timing.clock_margin_s
         self._time_s[_FRESH:, is_started] = [[fresh_at_s], [now_s + self._timing.floor_lease_s]]
+        self.set_floor_units(self.floor_units * ~is_started.take(self._arc_owner))
         return fresh_at_s
+
+    def set_floor_units(self, units: IntArray) -> None:
+        self.floor_units, self._units_key = np.minimum(units, self.provisioned_units), []
 
     def limit_floor(self, is_limited: BoolArray, max_end_s: FloatArray | float) -> None:
         """No acknowledgment in this router's name to those owners may exceed ``max_end_s``."""
@@ -213,7 +223,7 @@ class HeldGrants:
         is_borrowed = self._share_units > self.provisioned_units
         is_held = np.where(is_borrowed, *np.take([is_loaned, is_leased], self._arc_owner, axis=1))
         units = np.where(is_held, self._share_units, self.provisioned_units)
-        units[is_limited.take(self._arc_owner)] = 0
+        np.copyto(units, self.floor_units, where=is_limited.take(self._arc_owner))
         is_borrowing = np.zeros_like(is_loaned)
         is_borrowing[self._arc_owner[is_borrowed & is_held]] = True
         return units, is_borrowing
