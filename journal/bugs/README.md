@@ -17,6 +17,7 @@
 - [Routers that resumed together showed a false overload](adjacent-pauses-false-overload.md)
 - [A bit mask of administrative groups was one tag](admin-group-mask-is-one-tag.md)
 - [An adopted node's pause started late](adopted-pause-starts-late.md)
+- [Agents that restarted together throttled their devices](agent-restart-throttles-device.md)
 - [An export without its odd bins got twice its interval](alternate-bins-double-the-interval.md)
 - [Two pollers that took turns doubled the traffic](alternating-pollers-double-traffic.md)
 - [Ambiguous traffic files were read wrongly](ambiguous-traffic-files.md)
