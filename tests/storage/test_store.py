@@ -119,7 +119,7 @@ def test_full_disk_raises_and_keeps_the_previous_record(path):
     with closing(SqliteStore(path)) as store:
         store._connection.execute("PRAGMA max_page_count = 4")
         with pytest.raises(StoreError, match="full"):
-            store.save(bytes(100_000))
+            store.save(bytes(1_000_000))
     assert load_record(path) == RECORD
 
 
@@ -209,7 +209,7 @@ def test_failed_write_keeps_the_marker_of_the_previous_record(path):
     with closing(SqliteStore(path)) as store:
         store._connection.execute("PRAGMA max_page_count = 4")
         with pytest.raises(StoreError):
-            store.save(bytes(100_000))
+            store.save(bytes(1_000_000))
     assert read_marker(path) is WriteMarker.CURRENT_BOOT
 
 

@@ -15,6 +15,7 @@ from geltrun.model.errors import InputError, RunError
 from geltrun.model.write_marker import WriteMarker
 from geltrun.storage.files import sync_path
 from geltrun.storage.marker_files import MarkerFile
+from geltrun.storage.reserved_space import reserve_space, restart_log
 from geltrun.storage.store_upgrade import delete_old_markers, upgrade_record
 
 # No checksum covers the format number. From format 3 on it is repeated in
@@ -49,8 +50,8 @@ class SqliteStore:
     """One record in one SQLite file. Any thread may use it, one at a time.
 
     Opening renames a corrupt file to ``NAME.corrupt-TIME`` and starts empty, and raises
-    ``InputError`` for a file of a newer format. On a full or read-only disk it only loads the
-    record, and each ``save`` tries to open the file for writing.
+    ``InputError`` for a file of a newer format. If it cannot write, it only loads the record, and
+    each ``save`` tries to open the file for writing. For full disks, see ``reserved_space``.
 
     SQLite silently discards the damaged end of a write-ahead log, which restores an earlier record.
     The row's ``id`` therefore counts the writes, and ``NAME-count`` holds a lower bound of it,
@@ -88,7 +89,13 @@ class SqliteStore:
     def save(self, record: bytes) -> None:
         """Replace the record. It is durable on return; otherwise raise ``StoreError``."""
         try:
-            self._write_record(record)
+            try:
+                self._write_record(record)
+            except sqlite3.Error as error:
+                if _get_primary_code(error) != sqlite3.SQLITE_FULL or not self._connection:
+                    raise
+                restart_log(self._connection)
+                self._write_record(record)
         except _ERRORS as error:
             if _is_corruption(error):
                 self.close()  # The next write checks the file, and replaces it.
@@ -160,6 +167,8 @@ class SqliteStore:
             file.write(write_count.to_bytes(8, "little") + self._boot_id)
         with suppress(OSError):
             self._renew_unused_marker()
+        with suppress(sqlite3.Error, OSError):
+            reserve_space(connection, self._wal_path, len(record))
 
     def _renew_unused_marker(self) -> None:
         """This invalidates every backup of the previous record."""

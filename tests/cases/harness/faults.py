@@ -49,6 +49,17 @@ def build_clock_variables(offset_s):
     }
 
 
+def fail_store_writes(mount_point):
+    """Fill the disk, and fail the writes of its store although that has reserved its space.
+
+    Each write needs a new marker file, as on a file system that has no space for one. At most one
+    more write succeeds.
+    """
+    fill_disk(mount_point)
+    (store_path,) = mount_point.rglob("store.sqlite")
+    run_program("chattr", "+i", store_path.parent)
+
+
 def fill_disk(mount_point):
     """Append to one file until a write of one sector fails with ENOSPC."""
     with (mount_point / "filler").open("ab", buffering=0) as file:

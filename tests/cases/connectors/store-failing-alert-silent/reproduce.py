@@ -12,6 +12,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import itertools
 import subprocess
 
+from harness.faults import fail_store_writes
 from harness.monitored_cluster import MonitoredCluster
 from harness.prometheus import Prometheus
 from harness.workspace import (
@@ -40,9 +41,7 @@ def check_promise(workspace):
     time.sleep(5)
     if not IS_CONTROL:
         cluster.kill_node("controller-0")
-    subprocess.run(
-        ["dd", "if=/dev/zero", f"of={disk}/filler", "bs=4k", "count=2048"], capture_output=True
-    )
+    fail_store_writes(disk)
     if not IS_CONTROL:
         cluster.start_node("controller-0")
     alerts = set()
@@ -51,7 +50,7 @@ def check_promise(workspace):
         alerts.update(prometheus.list_alerts())
     metrics = cluster.fetch_metrics("router-2")
     errors = [
-        x for x in (workspace.root / "router-2.out").read_text().splitlines() if "disk is full" in x
+        x for x in (workspace.root / "router-2.out").read_text().splitlines() if "cannot write" in x
     ]
     if not errors:
         raise HarnessError("no save of router-2 failed")

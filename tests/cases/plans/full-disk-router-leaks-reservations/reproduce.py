@@ -13,7 +13,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import numpy as np
 
 from geltrun.storage.deployment import read_router_config
-from harness.faults import fill_disk
+from harness.faults import fail_store_writes
 from harness.ring_cluster import RingCluster
 from harness.workspace import IS_CONTROL, HarnessError, run_reproduction
 
@@ -41,7 +41,7 @@ def run_test(workspace):
         if IS_CONTROL:
             cluster.faults.set_faults(ROUTER, sync_delay_s=1000)
         else:
-            fill_disk(mount_point)
+            fail_store_writes(mount_point)
         samples = []
         for cycle in range(1, CYCLE_COUNT):
             cluster.sleep_until_cycle(cycle + 0.55)

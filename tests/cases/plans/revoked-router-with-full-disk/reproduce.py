@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
-from harness.faults import fill_disk
+from harness.faults import fail_store_writes
 from harness.ring_cluster import RingCluster
 from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
@@ -28,7 +28,7 @@ def run_test(workspace):
         )
         time.sleep(5)
         if not IS_CONTROL:
-            fill_disk(mount_point)
+            fail_store_writes(mount_point)
         cluster.start_node(ROUTER)
         for _ in range(DURATION_S):
             time.sleep(1)

@@ -1,0 +1,40 @@
+"""Allocates a store's disk space ahead of its writes, so that they succeed on a full disk.
+
+Without them a router takes no plans, and its controller must reserve its whole safe allowance.
+A copy-on-write file system needs new blocks for each write, so there this has no effect.
+"""
+
+import ctypes
+import shutil
+import sqlite3
+from pathlib import Path
+
+MIN_RESERVED_BYTES = 128 * 2**10
+# Each file has room for this many times the record, and for twice that after it has been enlarged.
+GROWTH_FACTOR = 2
+
+_FALLOC_FL_KEEP_SIZE = 1
+_fallocate = ctypes.CDLL(None).fallocate
+_fallocate.argtypes = ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64
+
+
+def reserve_space(connection: sqlite3.Connection, wal_path: Path, record_size: int) -> None:
+    """Call it outside a transaction. It usually costs one system call, and no write."""
+    needed_size = max(GROWTH_FACTOR * record_size, MIN_RESERVED_BYTES)
+    with wal_path.open("r+b") as file:
+        _fallocate(file.fileno(), _FALLOC_FL_KEEP_SIZE, 0, needed_size)
+    query = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
+    (database_size,) = connection.execute(query).fetchone()
+    # Pages that reach the log but do not fit the database would fail every later checkpoint.
+    if database_size < needed_size and shutil.disk_usage(wal_path).free > 8 * needed_size:
+        # A checkpoint truncates the database, so only its free pages stay allocated.
+        with connection:
+            connection.execute("BEGIN")
+            connection.execute("CREATE TABLE padding AS SELECT zeroblob(?)", (2 * needed_size,))
+            connection.execute("DROP TABLE padding")
+        restart_log(connection)
+
+
+def restart_log(connection: sqlite3.Connection) -> None:
+    """Make the next transaction overwrite the write-ahead log, instead of extending it."""
+    connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchone()

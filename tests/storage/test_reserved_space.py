@@ -1,0 +1,35 @@
+"""A store on a real file system that another file keeps full."""
+
+import subprocess
+import sys
+
+import pytest
+
+MOUNT_COMMAND = 'mount -t tmpfs -o size=8m tmpfs "$0" && exec "$@"'
+SCRIPT = """
+import contextlib, pathlib, sys
+from geltrun.storage.store import SqliteStore
+
+directory, record_size = pathlib.Path(sys.argv[1]), int(sys.argv[2])
+store = SqliteStore(directory / "store")
+store.save(bytes(record_size))
+with (directory / "filler").open("ab", buffering=0) as filler:
+    for index in range(1, 40):
+        with contextlib.suppress(OSError):
+            while True:
+                filler.write(bytes(2**16))
+        record = bytes([index]) * int(record_size * (1 + index % 4 / 4))
+        store.save(record)
+store.close()
+assert SqliteStore(directory / "store").load() == record
+"""
+
+
+@pytest.mark.parametrize("record_size", [5_000, 200_000])
+def test_a_store_saves_growing_records_on_a_full_disk(tmp_path, record_size):
+    prefix = "unshare", "--map-root-user", "--mount", "sh", "-c", MOUNT_COMMAND, tmp_path
+    if subprocess.run([*prefix, "true"], capture_output=True).returncode:
+        pytest.skip("this user cannot mount a tmpfs")
+    command = *prefix, sys.executable, "-c", SCRIPT, tmp_path, str(record_size)
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
