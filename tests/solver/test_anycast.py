@@ -64,6 +64,11 @@ def enumerate_paths(topology, is_usable, constraints):
     return result
 
 
+def find_common_routers(topology, paths):
+    routers = [set(topology.arc_head[path].tolist()) for path in paths]
+    return set.intersection(*routers) if routers else set()
+
+
 @pytest.mark.parametrize("seed", range(10))
 @pytest.mark.parametrize("constraints", CONSTRAINTS)
 def test_searches_return_only_permitted_paths(seed, constraints):
@@ -80,7 +85,13 @@ def test_searches_return_only_permitted_paths(seed, constraints):
         best = min(((weight[path].sum(), len(path)) for path in paths), default=(np.inf, 0))
         assert distance[demand] == (0 if is_local else best[0])
         assert [(weight[path].sum(), len(path)) for path in first] == [best] * bool(paths)
-        assert len(others) == 3 * bool(paths)
+        common, unavoidable = (
+            find_common_routers(topology, e) for e in (first + others[:3], paths)
+        )
+        assert len(others) == 3 * bool(paths) + (
+            find_common_routers(topology, first + others) < common
+        )
+        assert len(others) == 4 or common == unavoidable
         assert all(path in paths for path in first + others)
     assert not constraints.find_drained_transits(topology, backups).any()
 

@@ -14,6 +14,7 @@ from geltrun.solver.paths import compute_distances, find_shortest_paths
 from geltrun.te.planner import Planner
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from geltrun.te.provision.stress import FAILURES, draw_samples
+from tests.solver.test_anycast import build_router_topology
 from tests.te.test_planner import build_config, build_estimate
 from tests.topologies import build_topology
 
@@ -45,6 +46,32 @@ def test_headend_repairs_the_failure_of_a_group(build_routing):
     assert repaired.compute_path_flow(offered_gbps).sum() == pytest.approx(20)
 
 
+@pytest.mark.parametrize("is_safe_plan", [False, True])
+@pytest.mark.parametrize("target_router", [3, 4], ids=["egress", "transit"])
+def test_headend_repairs_the_failure_of_a_router_on_all_short_paths(target_router, is_safe_plan):
+    """Router 3 has a sibling, 2, and is the hub of 16 short routes to itself and to router 4."""
+    links = [(0, 1, 100, 50), (1, 2, 100, 50), (2, 3, 400, 0.1), (2, 4, 100, 50)]
+    links += [(end, relay, 400, 1) for relay in range(5, 21) for end in (0, 3)]
+    links += [(end, relay, 400, 1) for relay in range(21, 37) for end in (3, 4)]
+    topology = build_router_topology(links, [0, 1, 2, *range(2, 36)])
+    target = topology.router_site[[target_router]].astype(np.int32)
+    history = TrafficSeries(np.int32([0]), target, np.array([[5.0]]), 0, 300)
+    deployment = provision_deployment(topology, history, ProvisionSettings(1))
+    routing, config = deployment.safe_routings[0], deployment.build_controller_config(0)
+    if not is_safe_plan:
+        inputs = (
+            build_estimate(history.get_demands(0)),
+            topology.compute_arc_capacity(),
+            config.share,
+        )
+        routing = Planner(config, Mode.BUDGETED).compute_routings(*inputs, range(37)).routings[0]
+    capacity_gbps = topology.compute_arc_capacity(topology.find_router_links(3))
+    offered_gbps = 5.0 * (np.arange(topology.site_count) == target)
+    budget_gbps = routing.allowance.to_dense(topology.arc_count) * capacity_gbps
+    repaired = fit_policies(routing.policies, budget_gbps, offered_gbps)
+    assert repaired.compute_path_flow(offered_gbps).sum() == pytest.approx(5)
+
+
 def test_training_samples_fail_whole_groups():
     arcs = FAN.link_arcs[list(CONDUIT)]
     samples = draw_samples(FAN, HISTORY, [FAILURES] * 60)
@@ -61,6 +88,7 @@ def test_backup_is_disjoint_whenever_a_disjoint_path_exists(seed):
     primaries = find_shortest_paths(topology, topology.arc_latency_ms, source, target)
     count = np.ones(len(source), np.int32)
     backups = find_backup_paths(topology, topology.arc_latency_ms, primaries, count, NO_CONSTRAINTS)
+    backups = backups.select_paths(np.diff(backups.path_demand, prepend=-1) > 0)  # no bypass
     for demand in primaries.path_demand[:, None]:
         primary, backup = (paths.select_demands(demand).arc for paths in (primaries, backups))
         sites = [*source[demand], *topology.arc_head[backup]]

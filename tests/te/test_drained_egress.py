@@ -178,7 +178,6 @@ def test_an_enforced_drain_keeps_the_last_resort_of_a_plan(
     assert load_gbps[topology.arc_tail == source].sum() == pytest.approx(expected_gbps, rel=1e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a safe plan adds no path")
 def test_a_safe_plan_without_a_path_to_the_sibling_sends_nothing_to_the_drained_router():
     """Router 0 has 16 wide routes to router 3, and a narrow one over router 1 to the sibling."""
     relays = range(4, 20)
@@ -192,7 +191,6 @@ def test_a_safe_plan_without_a_path_to_the_sibling_sends_nothing_to_the_drained_
     assert not load_gbps[topology.arc_head == DRAINED_ROUTER].any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a router closes arcs, not paths")
 def test_the_last_resort_of_one_class_is_closed_to_the_others_on_a_safe_plan():
     topology = replace(TOPOLOGY, link_tags={"satellite": (1,)})
     policy = OperatorPolicy(

@@ -90,21 +90,20 @@ class PathConstraints:
             return self.drained_routers - self.pending_routers - {source}
         return frozenset(np.flatnonzero(~self.find_transit_routers(topology, source)).tolist())
 
-    def find_closed_arcs(
+    def find_closed_paths(
         self, topology: Topology, source: int, paths: PathSet, width_gbps: FloatArray
     ) -> BoolArray:
-        """Return the arcs that ``source`` leaves for the drains, if it has to keep its ``paths``.
+        """Return the ``paths`` that ``source`` leaves for the drains, if it gets no others.
 
-        They lead out of a drained router, or into one that no demand needs. A demand needs it if
+        They transit a drained router, or end at one that their demand does not need. It needs it if
         none of its paths to a sibling has a positive ``width_gbps[arc]``.
         """
-        is_closed = ~self.find_transit_routers(topology, source).take(topology.arc_tail)
+        is_transit = self.find_transit_routers(topology, source).take(topology.arc_tail)
+        is_closed: BoolArray = paths.compute_path_minimum(1.0 * is_transit) == 0
         if (is_drained := self.find_drained_ends(topology, paths)).any():
-            is_live = paths.compute_path_minimum(np.where(is_closed, 0.0, width_gbps)) > 0
+            is_live = (paths.compute_path_minimum(width_gbps) > 0) & ~is_closed
             has_sibling_path = paths.sum_by_demand(1.0 * (is_live & ~is_drained)) > 0
-            is_needed = is_live & ~has_sibling_path.take(paths.path_demand)
-            last_arc = paths.arc.take(paths.path_offset[1:] - 1)
-            is_closed[np.setdiff1d(last_arc[is_drained], last_arc[is_needed])] = True
+            is_closed |= is_drained & has_sibling_path.take(paths.path_demand)
         return is_closed
 
     def list_used_routers(

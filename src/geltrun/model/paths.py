@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from functools import cached_property
+from typing import Self
 
 import numpy as np
 
@@ -83,6 +84,12 @@ class PathSet:
         rank = np.empty(self.path_count, np.int64)
         rank[np.argsort(key, kind="stable")] = np.arange(self.path_count)
         return rank - self.demand_offset[self.path_demand]
+
+    def redirect_paths(self, is_redirected: BoolArray, arc: int) -> Self:
+        """Return the paths, with ``arc`` as the last one of those that ``is_redirected``."""
+        arcs = self.arc.copy()
+        arcs[self.path_offset[1:][is_redirected] - 1] = arc
+        return type(self)(self.demand_offset, self.path_offset, arcs)
 
     def select_demands(self, demands: IntArray) -> "PathSet":
         demand_offset, paths = select_rows(self.demand_offset, demands)

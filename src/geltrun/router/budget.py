@@ -4,7 +4,7 @@ from functools import cached_property
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray
+from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.plan import Allowance, Routing
@@ -33,7 +33,7 @@ class RoutingBudget:
     ) -> None:
         """The allowance of ``routing`` is in terms of ``config.share``."""
         self.config = config
-        network = migration.build_forwarding_config(config).network
+        self._network = network = migration.build_forwarding_config(config).network
         self._topology, self.site_count = network.topology, network.topology.site_count
         # The two phases of a rollout differ only in their allowances.
         if previous and previous.config is config and previous.fitter.policies is routing.policies:
@@ -88,20 +88,17 @@ class RoutingBudget:
         links = self._select_own_links(unusable_links), self._select_own_links(unverified_links)
         if (key := (deployment_id, links, drains)) == self._links_key:
             return
-        self._links_key, arcs = key, self.fitter.arcs
+        self._links_key = key
         capacity_gbps = migration.compute_usable_capacity(
             self.config, deployment_id, unusable_links, links[1]
         )
+        if (superseded := self.config.superseded) and superseded.deployment_id == deployment_id:
+            capacity_gbps = capacity_gbps.copy()
+            capacity_gbps[self._list_excluded_arcs()] = 0.0
+        self._close_paths(drains, capacity_gbps, is_budgeted)
         ceilings = migration.select_network(self.config, deployment_id).arc_ceilings
         hard_ceiling, self.soft_fraction = self.fitter.select_ceilings(ceilings)
-        self.capacity_gbps = hard_ceiling * capacity_gbps.take(arcs)
-        if (superseded := self.config.superseded) and superseded.deployment_id == deployment_id:
-            self.capacity_gbps[self._find_excluded_arcs()] = 0.0
-        if drains.drained_routers:
-            width_gbps = self._planned_allowance.to_dense(self._topology.arc_count)
-            width_gbps[arcs] = self.capacity_gbps * (width_gbps[arcs] if is_budgeted else 1.0)
-            inputs = self._topology, self.config.router, self.fitter.policies.paths, width_gbps
-            self.capacity_gbps[drains.find_closed_arcs(*inputs).take(arcs)] = 0.0
+        self.capacity_gbps = hard_ceiling * self.fitter.select_capacity(capacity_gbps)
         self.latency_ms = self.fitter.compute_latency(unusable_links)
 
     def compute_budget(self) -> FloatArray:
@@ -110,14 +107,28 @@ class RoutingBudget:
         budget_gbps: FloatArray = fraction * self.capacity_gbps * BUDGET_FRACTION
         return budget_gbps
 
-    def _find_excluded_arcs(self) -> BoolArray:
-        """Return which ``arcs`` a policy uses although the active deployment excludes them for it.
+    def _close_paths(
+        self, drains: PathConstraints, capacity_gbps: FloatArray, is_budgeted: bool
+    ) -> None:
+        """Replace ``fitter`` if ``drains`` close other paths than it does."""
+        policies, topology = self.fitter.policies, self._topology
+        is_closed = np.zeros(policies.paths.path_count, bool)
+        if drains.drained_routers:
+            fraction = self._planned_allowance.to_dense(len(capacity_gbps)) if is_budgeted else 1.0
+            inputs = topology, self.config.router, policies.paths, fraction * capacity_gbps
+            is_closed = drains.find_closed_paths(*inputs)
+        if not np.array_equal(is_closed, self.fitter.is_closed):
+            self.fitter = PolicyFitter(policies, self._network, is_closed)
+            self._arc_entry = _find_entries(self._planned_allowance.arc, self.fitter.arcs)
+
+    def _list_excluded_arcs(self) -> IntArray:
+        """Return the arcs that a policy uses although the active deployment excludes them for it.
 
         The migration has ended, so its exclusions do not wait for the router's next plan.
         """
         table, network = self.fitter.policies, self.config.network
         hops = network.find_excluded_hops(table)
-        return np.isin(self.fitter.arcs, table.paths.arc[hops])
+        return table.paths.arc.take(hops)
 
     def _select_own_links(self, links: frozenset[int]) -> frozenset[int]:
         return links and links & self._own_links

@@ -255,7 +255,7 @@ class Forwarding:
 
     def _fit_policies(self, budget: RoutingBudget, now_s: float) -> PolicyTable:
         """Return the policies in force if they need no refit yet."""
-        inputs, fitter, fit = self._inputs, budget.fitter, self._fit
+        inputs = self._inputs
         budget.set_shares(inputs.shares, inputs.delayed_routers, inputs.now_s)
         budget.set_links(
             (self.get_leased_plan() or inputs.config).deployment_id,
@@ -264,6 +264,8 @@ class Forwarding:
             self._build_drains(),
             self._settings.mode is Mode.BUDGETED,
         )
+        fitter = budget.fitter
+        fit = self._fit if self._fit and self._fit.fitter is fitter else None
         if self._settings.mode is not Mode.BUDGETED:
             policies = fitter.avoid_dead_arcs(budget.capacity_gbps * inputs.admits_traffic)
             return fitter.round_policies(policies, self.limits, None)

@@ -70,6 +70,7 @@ def fit_policies(
     offered_gbps: FloatArray,
     network: Network | None = None,
     unusable_links: frozenset[int] = frozenset(),
+    is_closed: BoolArray | None = None,
 ) -> PolicyTable:
     """Return policies that fit ``budget_gbps[arc]`` and admit the most, in order of class.
 
@@ -77,35 +78,50 @@ def fit_policies(
     ``network``, no ceiling applies and all paths count as equally long.
     ``unusable_links`` set their bundles' latency,
     for the bound of interactive traffic. The result is ``policies`` itself if nothing needs to
-    change.
+    change. A path that ``is_closed`` gets no traffic.
     """
-    fitter = PolicyFitter(policies, network)
+    fitter = PolicyFitter(policies, network, is_closed)
     if np.isinf(budget_gbps).any():
-        return fitter.avoid_dead_arcs(budget_gbps[fitter.arcs])
+        return fitter.avoid_dead_arcs(fitter.select_capacity(budget_gbps))
     fitter.set_offered(offered_gbps)
     ceiling, soft_fraction = fitter.select_ceilings(network.arc_ceilings) if network else (1, None)
     latency_ms = fitter.compute_latency(unusable_links)
-    return fitter.fit_budget(ceiling * budget_gbps[fitter.arcs], latency_ms, soft_fraction)
+    budget_gbps = ceiling * fitter.select_capacity(budget_gbps)
+    return fitter.fit_budget(budget_gbps, latency_ms, soft_fraction)
 
 
 class PolicyFitter:
     """Fits one table and its traffic to a series of budgets.
 
     An array by arc has only the ``arcs`` of the table's paths, so the work of a fit is independent
-    of the size of the network.
+    of the size of the network. If any path ``is_closed``, the last of ``arcs`` is a further entry
+    at which those paths end, and to which ``select_capacity`` gives nothing.
     """
 
     demand_gbps: FloatArray  # [policy], from ``set_offered``
 
-    def __init__(self, policies: PolicyTable, network: Network | None) -> None:
+    def __init__(
+        self, policies: PolicyTable, network: Network | None, is_closed: BoolArray | None = None
+    ) -> None:
         self.policies, self._network = policies, network
         self.arcs, local_arc = compact_indexes(policies.paths.arc)
         paths = LocalPaths(policies.paths.demand_offset, policies.paths.path_offset, local_arc)
+        self.is_closed = np.zeros(paths.path_count, bool) if is_closed is None else is_closed
+        self._open_arc_count = len(self.arcs)
+        if self.is_closed.any():
+            paths = paths.redirect_paths(self.is_closed, self._open_arc_count)
+            self.arcs = np.append(self.arcs, self.arcs[-1])
         self._paths = paths
         self._split = replace(policies, paths=paths).compute_splits()
         no_traffic = np.zeros(len(self.arcs)), np.zeros(paths.demand_count)
         self._traffic = Traffic(paths, self._split, *no_traffic)
         self._limit_load_gbps = self.compute_limit_load(policies)
+
+    def select_capacity(self, capacity_gbps: FloatArray) -> FloatArray:
+        """Return the values of ``arcs``, given those of the whole network."""
+        selected_gbps = capacity_gbps.take(self.arcs)
+        selected_gbps[self._open_arc_count :] = 0.0
+        return selected_gbps
 
     def set_offered(self, offered_gbps: FloatArray) -> None:
         self.demand_gbps = self.policies.select_rates(offered_gbps)

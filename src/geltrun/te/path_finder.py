@@ -189,7 +189,7 @@ class PathFinder:
     def find_backup_paths(
         self, arc_weight: FloatArray, primaries: PathSet, path_count: IntArray
     ) -> PathSet:
-        """Return ``path_count[demand]`` paths, with repeats, that avoid their primary's risks."""
+        """Return ``path_count[demand]`` paths that avoid their primary's risks, and any bypass."""
         topology = self.network.topology
 
         def search(weight: FloatArray, index: DemandIndex) -> CompiledPathSet:

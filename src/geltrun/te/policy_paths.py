@@ -44,6 +44,7 @@ class BackupPaths(NamedTuple):
     paths: PathSet
     primaries: PathSet  # whose risks they avoid
     requested_count: IntArray  # [pair]
+    has_bypass: BoolArray  # [pair], as its last path; see ``solver.backup_paths``
     generation: int  # plans since the last search for all pairs
 
 
@@ -94,10 +95,10 @@ def select_policy_paths(
     )
     class_flow_gbps = np.zeros((len(allocation.class_flow_gbps), paths.path_count))
     class_flow_gbps[:, kept_index] = expected_gbps.compress(is_kept, axis=1)
-    backup_gbps = primary_gbps / np.maximum(np.diff(backups.demand_offset), 1)
-    repair_gbps = sum_by_index(
-        backup_index, backup_gbps.take(backups.path_demand), paths.path_count
-    )
+    backup_gbps = primary_gbps / np.maximum(np.diff(backups.demand_offset) - search.has_bypass, 1)
+    backup_gbps = backup_gbps.take(backups.path_demand)
+    backup_gbps[backups.demand_offset[1:][search.has_bypass] - 1] = primary_gbps[search.has_bypass]
+    repair_gbps = sum_by_index(backup_index, backup_gbps, paths.path_count)
     return _limit_path_count(
         PolicyPaths(paths, class_flow_gbps, repair_gbps, arc_cost, allocation, search)
     )
@@ -128,8 +129,9 @@ def _update_backups(
 ) -> BackupPaths:
     """Keep the ``previous`` backup paths of most pairs whose primary is unchanged."""
     if previous is None:
-        paths = merge_paths(finder.find_backup_paths(arc_weight, primaries, path_count)).paths
-        return BackupPaths(paths, primaries, path_count, 0)
+        found = finder.find_backup_paths(arc_weight, primaries, path_count)
+        has_bypass = np.diff(found.demand_offset) > path_count
+        return BackupPaths(merge_paths(found).paths, primaries, path_count, has_bypass, 0)
     generation = previous.generation + 1
     is_kept = np.zeros(len(path_count), bool)
     is_kept[primaries.path_demand] = match_paths(primaries, previous.primaries) >= 0
@@ -139,8 +141,10 @@ def _update_backups(
     path_count = np.where(is_kept, previous.requested_count, path_count)
     searched = primaries.select_paths(~is_kept.take(primaries.path_demand))
     kept = previous.paths.select_paths(is_kept.take(previous.paths.path_demand))
-    paths = merge_paths(kept, finder.find_backup_paths(arc_weight, searched, path_count)).paths
-    return BackupPaths(paths, primaries, path_count, generation)
+    found = finder.find_backup_paths(arc_weight, searched, path_count)
+    has_bypass = np.where(is_kept, previous.has_bypass, np.diff(found.demand_offset) > path_count)
+    paths = merge_paths(kept, found).paths
+    return BackupPaths(paths, primaries, path_count, has_bypass, generation)
 
 
 def _compute_expected_flows(

@@ -250,9 +250,10 @@ class ClusterModel:
         is_routed = find_connected_pairs(topology, constraints)
         for site, headend in self.headends.items():
             if headend.reaction is not Reaction.NEW_PLAN and site < topology.router_count:
-                _, routing, capacity_gbps = self._select_routing(site, topology)
+                _, routing, capacity_gbps, is_closed = self._select_routing(site, topology)
                 paths, targets = routing.policies.paths, np.arange(topology.site_count)
-                live_policies = paths.path_demand[paths.compute_path_minimum(capacity_gbps) > 0]
+                is_live = (paths.compute_path_minimum(capacity_gbps) > 0) & ~is_closed
+                live_policies = paths.path_demand[is_live]
                 is_idle = ~resize_with_zeros(headend.offered_gbps, len(targets)).any(axis=0)
                 is_routed[site] &= is_idle | np.isin(
                     targets, routing.policies.endpoint[live_policies]
@@ -301,8 +302,8 @@ class ClusterModel:
 
     def _select_routing(
         self, router: int, topology: Topology
-    ) -> tuple[Network, Routing, FloatArray]:
-        """For a router without a new plan. The capacity in Gbps is that of the network's arcs."""
+    ) -> tuple[Network, Routing, FloatArray, BoolArray]:
+        """For a router without a new plan. Also return each arc's Gbps and the closed paths."""
         headend, capacity_gbps = self.headends[router], topology.compute_arc_capacity()
         network, routing = (
             headend.network or self.deployment.network,
@@ -314,8 +315,11 @@ class ClusterModel:
             network, routing = self.deployment.network, self.deployment.safe_routings[router]
             width_gbps = routing.allowance.to_dense(topology.arc_count) * capacity_gbps
             drains, paths = self.routing_state.build_drains(), routing.policies.paths
-            capacity_gbps[drains.find_closed_arcs(topology, router, paths, width_gbps)] = 0.0
-        return network, routing, resize_with_zeros(capacity_gbps, network.topology.arc_count)
+            is_closed = drains.find_closed_paths(topology, router, paths, width_gbps)
+        else:
+            is_closed = np.zeros(routing.policies.paths.path_count, bool)
+        capacity_gbps = resize_with_zeros(capacity_gbps, network.topology.arc_count)
+        return network, routing, capacity_gbps, is_closed
 
     def _build_demands(self) -> Demands:
         network = self.deployment.network
@@ -345,7 +349,7 @@ class ClusterModel:
     def _fit_headend(self, router: int, topology: Topology, share: FloatArray) -> FloatArray:
         """Return what a router without a new plan admits of each class under ``share``."""
         deployment = self.deployment
-        network, routing, capacity_gbps = self._select_routing(router, topology)
+        network, routing, capacity_gbps, is_closed = self._select_routing(router, topology)
         index, routing_share = deployment.network.router_slice[router], np.ones(len(capacity_gbps))
         allowance = routing.allowance
         if routing is deployment.safe_routings[router]:
@@ -355,7 +359,9 @@ class ClusterModel:
         if self.settings.mode is not Mode.BUDGETED:
             budget_gbps = np.where(capacity_gbps > 0, np.inf, 0.0)
         offered_gbps = resize_with_zeros(self.offered_gbps[router], network.topology.site_count)
-        policies = fit_policies(routing.policies, budget_gbps, offered_gbps, network)
+        policies = fit_policies(
+            routing.policies, budget_gbps, offered_gbps, network, is_closed=is_closed
+        )
         if max_count := deployment.network.max_paths_per_policy:
             limits = DeviceLimits(max_paths_per_policy=max_count)
             rates_gbps = budget_gbps, policies.select_rates(offered_gbps)

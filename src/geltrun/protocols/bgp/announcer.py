@@ -161,8 +161,9 @@ class Announcer:
         links = self._intent.enforced_links & self._link_state.drained_links
         capacity_gbps = topology.compute_arc_capacity(links.union(plan.drained_links))
         drains = self._routing_state.build_drains(self._intent.enforced_routers)
-        is_drained = drains.find_closed_arcs(topology, plan.headend, policies.paths, capacity_gbps)
-        weight = avoid_dead_arcs(policies, capacity_gbps * ~is_drained).weight
+        is_closed = drains.find_closed_paths(topology, plan.headend, policies.paths, capacity_gbps)
+        paths = policies.paths.redirect_paths(is_closed, topology.arc_count)
+        weight = avoid_dead_arcs(replace(policies, paths=paths), np.append(capacity_gbps, 0)).weight
         has_flow = policies.paths.sum_by_demand(policies.weight.astype(np.float64)) > 0
         return replace(policies, weight=weight * has_flow[policies.paths.path_demand])
 
