@@ -13,15 +13,13 @@ pytestmark = pytest.mark.usefixtures("silence_logging")
 
 
 @pytest.mark.parametrize(
-    ("arcs_by_cycle", "empty_plan_count"),
+    "arcs_by_cycle",
     [
-        ([{2: [2], 3: [4, 6], 4: [10]}, {2: [4], 3: [6], 4: [10]}], 0),
-        ([{2: [2, 8], 3: [4, 6], 4: [10]}, {2: [4], 3: [8], 4: [10]}], 2),  # a swap
+        [{2: [2], 3: [4, 6], 4: [10]}, {2: [4], 3: [6], 4: [10]}],
+        [{2: [2, 8], 3: [4, 6], 4: [10]}, {2: [4], 3: [8], 4: [10]}],  # a swap
     ],
 )
-def test_a_router_keeps_its_plan_until_it_can_get_part_of_the_next(
-    monkeypatch, arcs_by_cycle, empty_plan_count
-):
+def test_a_router_keeps_its_plan_until_it_can_get_part_of_the_next(monkeypatch, arcs_by_cycle):
     def compute_disjoint_routings(planner, estimate, capacity_gbps, share, sites, link_state):
         solution = compute_routings(planner, estimate, capacity_gbps, share, sites, link_state)
         for router, arcs in arcs_by_cycle[phase].items():
@@ -43,5 +41,5 @@ def test_a_router_keeps_its_plan_until_it_can_get_part_of_the_next(
     phase = 1
     plans.clear()
     run_cycles(cluster, 1)
-    assert sum(not plan.routing.allowance.fraction.any() for plan in plans) == empty_plan_count
+    assert all(plan.routing.allowance.fraction.any() for plan in plans)
     assert {plan.headend: plan.routing.allowance.arc.tolist() for plan in plans} == arcs_by_cycle[1]

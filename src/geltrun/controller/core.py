@@ -372,6 +372,8 @@ class Controller:
         self._reuse_last_routings(now_s)
         self._restore_routings(now_s)
         confirm_since_s, is_phase_over = -math.inf, not now_s < self._batch_at_s < math.inf
+        if self._rollout:
+            self._rollout.update_targets(self._link_state.database.routing_state, now_s)
         if self._rollout and self._rollout.find_unfinished_routers():
             self._open_plans(self._rollout, is_phase_over, now_s)
             confirm_since_s = min(self._rollout.cycle_start_s, now_s)
@@ -388,7 +390,7 @@ class Controller:
         deadlines_s = [math.inf, next_cycle_s, self._election.campaign_timeout_at_s]
         deadlines_s += self._election.revocable_at_s, self._election.revocation_due_at_s
         deadlines_s += self._election.repetition_at_s, self._restoration.due_at_s
-        deadlines_s += [self._rollout.release_ends_at_s] if self._rollout else []
+        deadlines_s += self._rollout.list_deadlines() if self._rollout else ()
         for session in self._sessions.values():
             deadlines_s += session.list_deadlines()
         self._timer_at_s = min(each for each in deadlines_s if each > now_s)
@@ -557,13 +559,11 @@ class Controller:
         return cycle, {router: routing for router, routing in routings.items() if router in routers}
 
     def _open_plans(self, rollout: Rollout, is_phase_over: bool, now_s: float) -> None:
-        """Withhold a result that predates a drain or a freeze. Its successor is being planned."""
-        routings, link_state = rollout.result.routings, self._link_state.database.routing_state
+        """Withhold a result that predates a freeze. Its successor is being planned."""
+        routings = rollout.result.routings
         if self.is_frozen and not routings.items() <= self._last_routings.by_router.items():
             return
-        if rollout.avoids_drains(link_state) and (
-            plans := rollout.build_plans(now_s, is_phase_over)
-        ):
+        if plans := rollout.build_plans(now_s, is_phase_over):
             self._last_routings.record_sent(routings, {plan.headend for plan in plans})
             self._scheduler.record_sent([plan.headend for plan in plans], now_s)
             for plan in plans:

@@ -47,6 +47,10 @@ class ReleasePlanner:
         unusable_links = link_state.down_links | link_state.drained_links
         self._is_drained = topology.compute_arc_capacity(unusable_links) < live_gbps
 
+    def set_targets(self, routings: dict[int, Routing]) -> None:
+        """Replace the routings of the result."""
+        self._routings = routings
+
     def compute_needed_allowance(self, router: int, installed: Plan | None) -> Allowance:
         """Return the part of its target that ``router`` holds already or needs on its new paths."""
         target, arc_count = self._routings[router].allowance, len(self._capacity_gbps)
@@ -66,8 +70,10 @@ class ReleasePlanner:
     def compute_retained_allowance(self, installed: Plan, granted: Allowance) -> Allowance | None:
         """Return what the paths of ``installed`` keep; None if the router takes its new paths."""
         router, arc_count = installed.headend, len(self._capacity_gbps)
-        rate_gbps, held = self._matrix_gbps[router], installed.routing.allowance
-        old_gbps = _compute_load(installed.routing.policies, rate_gbps, arc_count)
+        policies, held = installed.routing.policies, installed.routing.allowance
+        old_gbps = compute_load(
+            policies, policies.select_rates(self._matrix_gbps[router]), arc_count
+        )
         target_fraction = self._routings[router].allowance.to_dense(arc_count)
         if old_gbps[self._is_failed].any() or self.is_sufficient(router, granted):
             return None
@@ -82,16 +88,17 @@ class ReleasePlanner:
     def _compute_needed_fraction(self, router: int) -> FloatArray:
         """Traffic that does not fit the planned weights needs the other paths' allowance too."""
         target, rate_gbps = self._routings[router], self._matrix_gbps[router]
-        load_gbps = _compute_load(target.policies, rate_gbps, len(self._capacity_gbps))
+        policy_gbps = target.policies.select_rates(rate_gbps)
+        load_gbps = compute_load(target.policies, policy_gbps, len(self._capacity_gbps))
         fraction = target.allowance.to_dense(len(load_gbps))
         if (load_gbps - fraction * self._capacity_gbps).max() > MIN_LOSS * rate_gbps.sum():
             return fraction
         return load_gbps / (self._capacity_gbps + EPSILON_GBPS)
 
 
-def _compute_load(policies: PolicyTable, rate_gbps: FloatArray, arc_count: int) -> FloatArray:
+def compute_load(policies: PolicyTable, policy_gbps: FloatArray, arc_count: int) -> FloatArray:
     """Return the Gbps on each arc by the planned weights, without any rate limit."""
-    demand_gbps = policies.paths.repeat_by_path(policies.select_rates(rate_gbps))
+    demand_gbps = policies.paths.repeat_by_path(policy_gbps)
     return policies.paths.compute_arc_load(demand_gbps * policies.compute_splits(), arc_count)
 
 

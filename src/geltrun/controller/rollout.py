@@ -6,9 +6,10 @@ extends the bridge time. A router that got both in the first phase gets no secon
 waits for a slow router, which withholds only its own reservation. Outside mode budgeted allowances
 are empty, so the first phase is the last.
 
-A rollout for a drain or an undrain starts with a further phase, that of ``release``.
+A rollout for a drain or an undrain starts with a further phase, that of ``release``. While traffic
+moves between the routers of a site, their targets are those of ``handover``.
 
-Invariant: the last plan of a completed rollout holds the planner's routing, unchanged.
+Invariant: otherwise the last plan of a completed rollout holds the planner's routing, unchanged.
 """
 
 import math
@@ -18,6 +19,7 @@ from dataclasses import replace
 import numpy as np
 
 from geltrun.controller.election import Election, ElectionState
+from geltrun.controller.handover import Handover
 from geltrun.controller.planning_job import PlanningResult
 from geltrun.controller.release import ReleasePlanner, find_detoured_sites
 from geltrun.controller.reservations import ROUNDING_MARGIN, ReservationTable, admits_traffic
@@ -50,6 +52,15 @@ class Rollout:
         self._reservation_table = reservation_table
         self._election = election
         self.result = result
+        self._targets = result.routings
+        self._handover: Handover = Handover(
+            config.network,
+            result,
+            settings.reaction_scale,
+            previous._handover if previous else None,
+        )
+        self._predates_drain = False
+        self._halved_routers: set[int] = set()  # see ``_resolve_swap``
         self.planned_at_s = now_s
         self._cycle = result.inputs.cycle
         self.cycle_start_s = settings.get_cycle_start(self._cycle)
@@ -84,13 +95,30 @@ class Rollout:
     def find_unfinished_routers(self) -> list[int]:
         return [router for router in self.result.routings if not self._is_finished(router)]
 
-    def avoids_drains(self, link_state: LinkState) -> bool:
-        planned = self.result.inputs.link_state
-        return (
-            link_state.drained_links <= planned.drained_links
-            and link_state.drained_sites <= planned.drained_sites
-            and link_state.withdrawn_routers <= planned.withdrawn_routers
+    def list_deadlines(self) -> tuple[float, float]:
+        return self.release_ends_at_s, self._handover.next_deadline_s
+
+    def update_targets(self, link_state: LinkState, now_s: float) -> None:
+        """Call it before ``build_plans``. If the result predates a drain, it gives no new paths."""
+        planned, sessions = self.result.inputs.link_state, self._election.sessions
+        leaving_routers = link_state.withdrawn_routers - planned.withdrawn_routers
+        self._predates_drain = bool(
+            leaving_routers
+            or link_state.drained_links - planned.drained_links
+            or link_state.drained_sites - planned.drained_sites
         )
+        unready_routers = [
+            router
+            for router, each in sessions.items()
+            if each.is_fenced and each.status and (each.status.has_idle_plan or each.is_empty)
+        ]
+        if not self._handover.update_routings(unready_routers, leaving_routers, now_s):
+            return
+        if not self.find_unfinished_routers():
+            self._origin = planned
+        self._targets = self.result.routings | self._handover.routings
+        if self._release_planner:
+            self._release_planner.set_targets(self._targets)
 
     def build_plans(self, now_s: float, is_phase_over: bool = True) -> list[Plan]:
         """Return the plans that can be sent now. The caller reserves them.
@@ -102,6 +130,7 @@ class Rollout:
             self._election.state is not ElectionState.LEADING
             or quorum.time_s < self._settings.get_cycle_start(self._cycle - 1)
             or max(now_s, self._reservation_table.bridge_at_s) > self.bridge_at_s
+            or (self._predates_drain and not self._handover.routings)
         ):
             return []
         self._extend_bridge(quorum.time_s >= self.cycle_start_s, now_s)
@@ -110,9 +139,10 @@ class Rollout:
             session = self._election.sessions[router]
             is_connected = router not in self._election.disconnected_routers
             is_due = is_phase_over or not self._get_installed(router)
+            is_due &= not self._predates_drain or self._is_handing_over(router)
             is_confirmed = session.is_fenced and not session.awaits_quorum(quorum)
             if is_confirmed and is_connected and is_due and session.is_idle(now_s):
-                targets[router] = self.result.routings[router].allowance
+                targets[router] = self._targets[router].allowance
         if not targets or self._reservation_table.is_bridge_behind:
             return []
         if now_s < self.release_ends_at_s:
@@ -122,9 +152,11 @@ class Rollout:
             self.release_ends_at_s = -math.inf
         needs = self._select_needs(targets)
         plans = self._grant_plans(needs, quorum.time_s) or self._grant_plans(targets, quorum.time_s)
-        # A plan that would stop its router waits until no other can release an allowance for it.
-        other_plans = [plan for plan in plans if not self._is_denied(plan)]
-        return other_plans if other_plans or self._awaits_reply() else plans
+        # Such a plan waits until no other can release an allowance for it.
+        other_plans = [p for p in plans if not (self._is_denied(p) or self._is_short_return(p))]
+        if other_plans or self._awaits_reply():
+            return other_plans
+        return self._resolve_swap(plans, quorum.time_s) or plans
 
     def build_event(self, now_s: float) -> RolloutFinished:
         result = self.result
@@ -177,8 +209,30 @@ class Rollout:
                 continue
             if retained := planner.compute_retained_allowance(installed, granted):
                 first_targets[router], old_plans[router] = retained, installed
+        return self._grant_old_plans(first_targets, old_plans, confirmed_at_s)
+
+    def _resolve_swap(self, plans: list[Plan], confirmed_at_s: float) -> list[Plan]:
+        """If each router needs what another holds, they first release half on their old paths."""
+        sessions = self._election.sessions
+        old_plans = {
+            plan.headend: old
+            for plan in plans
+            if self._is_denied(plan) and plan.headend not in self._halved_routers
+            if (old := sessions[plan.headend].installed)
+        }
+        if len(old_plans) < 2:
+            return []
+        self._halved_routers.update(old_plans)
+        held = {router: plan.routing.allowance for router, plan in old_plans.items()}
+        targets = {router: Allowance(each.arc, each.fraction / 2) for router, each in held.items()}
+        return self._grant_old_plans(targets, old_plans, confirmed_at_s)
+
+    def _grant_old_plans(
+        self, targets: dict[int, Allowance], old_plans: Mapping[int, Plan], confirmed_at_s: float
+    ) -> list[Plan]:
+        """The routers of ``old_plans`` keep the paths of those."""
         plans = []
-        for router, allowance in table.grant_allowances(first_targets, confirmed_at_s):
+        for router, allowance in self._reservation_table.grant_allowances(targets, confirmed_at_s):
             plan = self._build_plan(router, allowance)
             if old := old_plans.get(router):
                 routing = Routing(old.routing.policies, allowance)
@@ -236,7 +290,7 @@ class Rollout:
             bridge_at_s=self._compute_bridge_time(router) if is_budgeted else self._safe_at_s,
             safe_at_s=self._safe_at_s,
             boot_nonce=status.boot_nonce,
-            routing=Routing(self.result.routings[router].policies, allowance),
+            routing=Routing(self._targets[router].policies, allowance),
             drained_links=self._drained_links,
         )
 
@@ -254,7 +308,7 @@ class Rollout:
 
     def _get_installed(self, router: int) -> Plan | None:
         """Return the router's acknowledged plan, if it is one of this rollout."""
-        plan, target = self._election.sessions[router].installed, self.result.routings.get(router)
+        plan, target = self._election.sessions[router].installed, self._targets.get(router)
         if plan and target and plan.routing.policies is target.policies:
             is_current = (plan.cycle, plan.drained_links) == (self._cycle, self._drained_links)
             return plan if is_current else None
@@ -270,6 +324,16 @@ class Rollout:
         has_substitute = not siblings <= self._origin.withdrawn_routers
         return has_substitute and not planner.is_sufficient(router, plan.routing.allowance)
 
+    def _is_handing_over(self, router: int) -> bool:
+        """Return whether its next plan would change only its allowance, for a sibling's drain."""
+        return router in self._handover.routings and self._get_installed(router) is not None
+
+    def _is_short_return(self, plan: Plan) -> bool:
+        """Return whether ``plan`` gives a router whose traffic returns less than its target."""
+        target = self._targets[plan.headend].allowance
+        is_returning = plan.headend in self._handover.returning_routers
+        return is_returning and plan.routing.allowance is not target
+
     def _prolongs_outage(self, plan: Plan) -> bool:
         """A lease without any allowance would postpone the safe plan of a router in quarantine."""
         status = self._election.sessions[plan.headend].status
@@ -280,7 +344,7 @@ class Rollout:
 
         The router then keeps its last plan, and falls back to its safe plan, which stays reserved.
         """
-        config, target = self._config, self.result.routings[router]
+        config, target = self._config, self._targets[router]
         topology, status = config.network.topology, self._election.sessions[router].status
         is_share_limited = bool(self.result.inputs.unresponsive_routers) or (
             self._reservation_table.lacks_report(set(self._election.sessions))
@@ -305,20 +369,20 @@ class Rollout:
         router, topology = plan.headend, self._config.network.topology
         if admits_traffic(plan.routing.allowance, router, topology):
             return False
-        return admits_traffic(self.result.routings[router].allowance, router, topology)
+        return admits_traffic(self._targets[router].allowance, router, topology)
 
     def _is_needed(self, plan: Plan) -> bool:
         installed = self._get_installed(plan.headend)
         if installed is None or installed.bridge_at_s != plan.bridge_at_s or self._is_final(plan):
             return True
         # In a frozen slice, equal policies can have allowances on different arcs.
-        routings = self.result.routings[plan.headend], installed.routing, plan.routing
+        routings = self._targets[plan.headend], installed.routing, plan.routing
         target, held, granted = (e.allowance.to_dense(len(self._config.share)) for e in routings)
         min_gain = max((target - held).sum() / 2, MIN_PARTIAL_GAIN * target.sum())
         return bool((granted - held).sum() > min_gain or np.any(held - granted > ROUNDING_MARGIN))
 
     def _is_final(self, plan: Plan) -> bool:
-        target = self.result.routings[plan.headend].allowance
+        target = self._targets[plan.headend].allowance
         bridge_at_s = self.bridge_at_s - self._bridge_leads_s.get(plan.headend, 0.0)
         return plan.bridge_at_s == bridge_at_s and plan.routing.allowance is target
 
