@@ -100,3 +100,12 @@ def test_a_drain_that_ends_before_its_plan_restores_the_allowances():
     set_drain(cluster, False)
     cluster.run_seconds(0.4)
     assert [cluster.routers[e].core.allowance.fraction.tolist() for e in (0, 1)] == fractions
+
+
+def test_the_reserve_of_a_drained_router_leaves_its_sibling_a_margin_for_errors():
+    cluster = start_cluster(60, 20)
+    set_drain(cluster, True)
+    cluster.run_seconds(5)
+    bottleneck_arc = cluster.scenario.topology.link_arcs[LINKS.index(("hub", "d", 100)), 0]
+    allowance = cluster.routers[1].core.allowance.to_dense(cluster.scenario.topology.arc_count)
+    assert 100 * allowance[bottleneck_arc] > 1.08 * 80

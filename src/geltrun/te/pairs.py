@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, sum_by_index
+from geltrun.model.arrays import BoolArray, FloatArray, sum_by_index
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import Network
 from geltrun.model.ingress import find_local_pairs
@@ -35,6 +35,7 @@ class SliceTraffic:
     sibling_gbps: (
         FloatArray  # [pair], its increase if a router of its site leaves or enters service
     )
+    has_idle_sibling: BoolArray  # [pair], whether a router of its site is out of service
 
     @property
     def has_classes(self) -> bool:
@@ -93,22 +94,26 @@ def complete_estimate(
     is_idle = rate_gbps < _IDLE_FRACTION * last_active_gbps
     active_gbps = np.where(is_idle, _ACTIVE_RATE_DECAY * last_active_gbps, rate_gbps)
     peak_gbps = np.maximum(_ACTIVE_RATE_DECAY * last_peak_gbps, active_gbps)
-    sibling_gbps = _compute_sibling_rates(estimate.demands, demands, active_gbps, topology)
-    return SliceTraffic(demands, class_gbps, deviation, active_gbps, peak_gbps, sibling_gbps)
+    siblings = _compute_sibling_rates(estimate.demands, demands, active_gbps, topology)
+    return SliceTraffic(demands, class_gbps, deviation, active_gbps, peak_gbps, *siblings)
 
 
 def _compute_sibling_rates(
     estimate: Demands, demands: Demands, active_gbps: FloatArray, topology: Topology
-) -> FloatArray:
-    """An idle router of a busy site is out of service, and returns with ``active_gbps``."""
+) -> tuple[FloatArray, BoolArray]:
+    """Return ``SliceTraffic.sibling_gbps`` and ``has_idle_sibling``.
+
+    An idle router of a busy site is out of service, and returns with ``active_gbps``.
+    """
     site, source = topology.router_site, demands.source
     if topology.router_count == topology.site_count:
-        return np.zeros(len(source))
+        return np.zeros(len(source)), np.zeros(len(source), bool)
     router_gbps = sum_by_index(estimate.source, estimate.rate_gbps, topology.router_count)
     mean_gbps = sum_by_index(site, router_gbps, 0) / topology.site_router_count
     is_in_service = router_gbps >= _IDLE_FRACTION * mean_gbps[site]
     sibling_count = sum_by_index(site, 1.0 * is_in_service, 0)[site] - 1
     growth = np.divide(1, sibling_count, np.zeros(len(site)), where=sibling_count > 0)
-    return np.where(
+    sibling_gbps = np.where(
         is_in_service.take(source), growth.take(source) * demands.rate_gbps, active_gbps
     )
+    return sibling_gbps, topology.find_sites_with(~is_in_service).take(site).take(source)

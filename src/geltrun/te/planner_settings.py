@@ -58,6 +58,9 @@ class PlannerSettings:
     # Allowances. A headend's part of an arc's spare budget follows this power of its variance.
     sibling_reserve_factor: float = 1.0  # scales the room for a sibling's traffic
     sibling_margin: float = 0.06  # of an arc's planned load; that room leaves it for the errors
+    idle_sibling_margin: float = (
+        0.1  # of a flow whose site has an idle router; it precedes that room
+    )
     variance_exponent: float = 0.6
     margin_deviations: float = 4.0  # of its planned load; served first, so that noise moves nothing
     margin_fraction: float = 0.7  # the most of the spare budget that this takes

@@ -8,7 +8,7 @@ flows and a margin for their errors leave. See journal/room-for-siblings.md.
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
-from geltrun.model.packing import EPSILON_GBPS, compute_spare
+from geltrun.model.packing import EPSILON_GBPS, compute_spare, shrink_flows
 from geltrun.solver.flows import solve_flows
 from geltrun.solver.problem import FlowProblem, SolverSettings
 from geltrun.te.planner_settings import PlannerSettings
@@ -25,8 +25,14 @@ def compute_sibling_reserve(selection: PolicyPaths, settings: PlannerSettings) -
     request_gbps = settings.sibling_reserve_factor * allocation.traffic.sibling_gbps
     if not request_gbps.any():
         return np.zeros(paths.path_count)
-    flow_gbps = (1 + settings.sibling_margin) * selection.class_flow_gbps.sum(axis=0)
-    spare_gbps = compute_spare(paths, flow_gbps, allocation.budget_gbps)
+    flow_gbps = selection.class_flow_gbps.sum(axis=0)
+    budget_gbps = allocation.budget_gbps
+    spare_gbps = compute_spare(paths, (1 + settings.sibling_margin) * flow_gbps, budget_gbps)
+    # A router that is out of service attracts no traffic, so its siblings' errors come first.
+    margin_gbps = flow_gbps * allocation.traffic.has_idle_sibling.take(paths.path_demand)
+    if margin_gbps.any():
+        margin_gbps = shrink_flows(paths, settings.idle_sibling_margin * margin_gbps, spare_gbps)
+        spare_gbps = compute_spare(paths, margin_gbps, spare_gbps)
     problem = FlowProblem(
         paths,
         paths.sum_along_paths(selection.arc_cost),
@@ -35,4 +41,5 @@ def compute_sibling_reserve(selection: PolicyPaths, settings: PlannerSettings) -
         spare_gbps,
         _SPREAD_PRICE / (spare_gbps + EPSILON_GBPS) * (spare_gbps > 0),
     )
-    return solve_flows(problem, None, _SOLVER_SETTINGS).flow_gbps
+    reserve_gbps: FloatArray = margin_gbps + solve_flows(problem, None, _SOLVER_SETTINGS).flow_gbps
+    return reserve_gbps

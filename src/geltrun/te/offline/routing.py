@@ -261,4 +261,4 @@ def _build_traffic(finder: PathFinder) -> SliceTraffic:
     if finder.demands.has_classes:
         class_gbps = constraints.compute_class_rates(topology, finder.demands, merged)
     zeros = np.zeros(len(rate_gbps))
-    return SliceTraffic(merged, class_gbps, zeros, rate_gbps, rate_gbps, zeros)
+    return SliceTraffic(merged, class_gbps, zeros, rate_gbps, rate_gbps, zeros, zeros > 0)
