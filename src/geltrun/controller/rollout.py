@@ -13,7 +13,7 @@ Invariant: otherwise the last plan of a completed rollout holds the planner's ro
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
 import numpy as np
@@ -110,7 +110,8 @@ class Rollout:
         unready_routers = [
             router
             for router, each in sessions.items()
-            if each.is_fenced and each.status and (each.status.has_idle_plan or each.is_empty)
+            if each.is_revoked
+            or (each.is_fenced and each.status and (each.status.has_idle_plan or each.is_empty))
         ]
         if not self._handover.update_routings(unready_routers, leaving_routers, now_s):
             return
@@ -153,8 +154,10 @@ class Rollout:
         needs = self._select_needs(targets)
         plans = self._grant_plans(needs, quorum.time_s) or self._grant_plans(targets, quorum.time_s)
         # Such a plan waits until no other can release an allowance for it.
-        other_plans = [p for p in plans if not (self._is_denied(p) or self._is_short_return(p))]
-        if other_plans or self._awaits_reply():
+        other_plans = [
+            p for p in plans if not (self._is_denied(p) or self._awaits_sibling(p, plans))
+        ]
+        if other_plans or self._awaits_reply(self._targets):
             return other_plans
         return self._resolve_swap(plans, quorum.time_s) or plans
 
@@ -328,11 +331,17 @@ class Rollout:
         """Return whether its next plan would change only its allowance, for a sibling's drain."""
         return router in self._handover.routings and self._get_installed(router) is not None
 
-    def _is_short_return(self, plan: Plan) -> bool:
-        """Return whether ``plan`` gives a router whose traffic returns less than its target."""
-        target = self._targets[plan.headend].allowance
-        is_returning = plan.headend in self._handover.returning_routers
-        return is_returning and plan.routing.allowance is not target
+    def _awaits_sibling(self, plan: Plan, plans: list[Plan]) -> bool:
+        """Return whether a router whose traffic returns lacks what a sibling may soon release."""
+        router, returning_routers = plan.headend, self._handover.returning_routers
+        if (
+            router not in returning_routers
+            or plan.routing.allowance is self._targets[router].allowance
+        ):
+            return False
+        topology = self._config.network.topology
+        siblings = set(topology.find_site_routers(topology.router_site[router])) - returning_routers
+        return any(each.headend in siblings for each in plans) or self._awaits_reply(siblings)
 
     def _prolongs_outage(self, plan: Plan) -> bool:
         """A lease without any allowance would postpone the safe plan of a router in quarantine."""
@@ -358,9 +367,9 @@ class Rollout:
             and admits_traffic(config.safe_allowances[router], router, topology)
         )
 
-    def _awaits_reply(self) -> bool:
-        """Return whether a router of this rollout may soon answer an open request."""
-        routers = self.result.routings.keys() - self._election.disconnected_routers
+    def _awaits_reply(self, candidates: Iterable[int]) -> bool:
+        """Return whether one of ``candidates`` in this rollout may soon answer an open request."""
+        routers = (self._targets.keys() & candidates) - self._election.disconnected_routers
         sessions = (self._election.sessions[router] for router in routers)
         return any(session.request and not session.is_unresponsive for session in sessions)
 

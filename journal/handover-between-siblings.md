@@ -1,0 +1,53 @@
+# Moving a site's allowances before its traffic
+
+## The problem
+
+`sites/rolling-reboot-loses-interactive-traffic`, from a tester of 0.6.0: two routers send 60 Gbps of `interactive` and 20 of `default` traffic over one link of 100.
+The guide's loop lost about 125 Gbit, 28 of them `interactive`. Traffic moves a second after a router leaves or enters service, and allowance moved at other times:
+
+- At a drain, the sibling had half of the link until the plan came, 0.2 to 4 s after the move.
+- At an undrain, and at any other return, the sibling was cut to half of the link a second before the move.
+
+## What no design avoids
+
+The traffic moves at an instant that no node knows beforehand, and in one step. Promise 3 requires that the rate limits fit the link at every instant. To lose nothing, one router needs a limit of 40
+and the other one of 80 at that instant. So a site of `n` routers moves without loss only on links that are at most `n(n - 1) / (n² - n + 1)` full: two thirds for `n = 2`.
+Here even the `interactive` limits need 30 + 60, which leaves 10 for 20 Gbps of `default` traffic. The case's limit of 1 Gbit is out of reach, so it stays open.
+
+Rejected without a trial:
+
+- Let siblings' limits overlap, since the site's total is conserved. A burst in that second would overload the link.
+- Let the leaving router pass its allowance on when it sees its traffic end. That still takes a reading and a round trip, and needs a second protocol beside the reservations.
+- Solve for the larger of both divisions. The solve takes longer than the move on `fleet`, and it changes paths before the detours' loans have arrived.
+
+## The handover
+
+`controller/handover.py` changes only allowances, only inside the site, and only if that lowers the predicted loss. The rollout and its reservations send them like any other target.
+A return is recognized by the router's status (an idle plan, or `empty`), and not by the undrain: in the guide's loop, the undrain can precede the router's links.
+
+Gigabits lost, `interactive` / `default`, on the real cores with 20 ms per message (`tests/controller/test_handover.py`, dynamic shares, one run each):
+
+| Traffic | Drain, before | after | Undrain, before | after | Return from a failure, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60 + 20 | 5.7 / 17.9 | 0 / 13.7 | 16.6 / 30.8 | 0 / 24.6 | 17.2 / 30.0 | 0 / 24.3 |
+| 45 + 15 | 1.8 / 13.4 | 0 / 0.7 | 0.9 / 22.5 | 0 / 0 | 0 / 20.1 | 0 / 0 |
+| 0 + 80 | 0 / 15.0 | 0 / 4.9 | 0 / 37.1 | 0 / 5.8 | 0 / 35.4 | 0 / 6.2 |
+| 80 + 0 | 12.3 / 0 | 4.2 / 0 | 37.5 / 0 | 5.6 / 0 | 35.9 / 0 | 5.5 / 0 |
+| 30 + 68 | 0 / 33.4 | 0 / 32.1 | 0 / 63.7 | 0 / 33.9 | 0.1 / 62.0 | 0.1 / 33.8 |
+
+Each part by itself:
+
+| Part | Effect |
+| --- | --- |
+| The present traffic precedes the future one, class by class | A division in proportion to the needs would cut a router for a whole second, to save a fifth of one |
+| A leaving router's allowance follows 1.1 s later, without waiting for the plan and its loans | 9.7 to 4.9 Gbit for 0 + 80 |
+| A division that carries all future traffic stays 2 s longer | 6.5 to 0 Gbit at the undrain of 45 + 15. The sibling had ranked its classes by the old rates |
+| A returning router gets lower limits for its lower classes | It has no reading yet, and would scale all classes alike |
+| 10% of the sibling's flows precede an idle router's reserve | In 2 of 8 seeds the sibling had lost 0.4 and 1.3% for as long as the drain lasted, and now in none |
+
+On processes, before that last part, the case lost 77 Gbit, none of them `interactive`.
+
+## Costs
+
+Each router of the site gets up to four more plans. If the only controller stops inside a return's handover, the returning router keeps the smaller allowance until a controller starts or the leases end.
+The guard still predicts only settled states.
