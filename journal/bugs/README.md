@@ -10,6 +10,8 @@
 - [An added router had no grants until `finish`](added-router-refuses-grants.md)
 - [An added router reopened a drained site](added-router-reopens-drained-site.md)
 - [An added site made a harmless recabling fail its check](added-site-refuses-harmless-recabling.md)
+- [All paths of a pair ended at one router](backups-end-at-one-router.md)
+- [Routers that swapped all arcs admitted nothing between two plans](swap-stops-routers.md)
 - [A slice with an added site lent nothing](added-site-stops-lending.md)
 - [A bundle between two added sites used one member](added-sites-use-one-bundle-member.md)
 - [Adding a site crashed a relay](adding-a-site-crashes-relay.md)
