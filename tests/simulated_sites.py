@@ -101,7 +101,7 @@ class SimulatedSites(SimulatedCluster):
 
     def _read_state(self, router):
         core, offered_gbps = self.routers[router].core, self.get_offered_rates(router)
-        measurements = replace(build_idle_measurements(core.config), offered_gbps=offered_gbps)
+        measurements = replace(build_idle_measurements(core.config, ()), offered_gbps=offered_gbps)
         inputs = core.get_status(), core.policies, core.allowance, measurements
         state = build_router_state(core.config, *inputs, self.scheduler.now_s)
         state = replace(state, ungranted_arc_count=core.shares.ungranted_arc_count)

@@ -89,16 +89,22 @@ class Measurements:
 
 
 def build_idle_measurements(
-    config: RouterConfig, blocked_links: Collection[int] = ()
+    config: RouterConfig, blocked_links: Collection[int] | None = None
 ) -> Measurements:
-    """Return those of a device without traffic. A driver replaces the fields that it measures."""
+    """Return those of a device without traffic. A driver replaces the fields that it measures.
+
+    Without ``blocked_links`` the capacities are NaN, so that no migration outdates them.
+    """
     topology = config.network.topology
     outgoing_arc = topology.find_outgoing_arcs(config.site)
+    capacity_gbps = np.full(len(outgoing_arc), np.nan)
+    if blocked_links is not None:
+        capacity_gbps = topology.compute_arc_capacity(blocked_links)[outgoing_arc]
     return Measurements(
         offered_gbps=np.zeros(topology.site_count),
         offered_byte_count=np.zeros(topology.site_count, np.uint64),
         admitted_byte_count=np.zeros(topology.site_count, np.uint64),
-        capacity_gbps=topology.compute_arc_capacity(blocked_links)[outgoing_arc],
+        capacity_gbps=capacity_gbps,
         slice_load_gbps=np.zeros_like(config.policer_share),
         policer_drop_gbps=np.zeros_like(config.policer_share),
         sent_byte_count=np.zeros(len(outgoing_arc), np.uint64),

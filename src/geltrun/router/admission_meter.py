@@ -9,11 +9,41 @@ import math
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
 from geltrun.model.messages import RouterState
 from geltrun.model.settings import SAMPLE_INTERVAL_S
 
 MAX_ADMITTED_RATIO = 1.5  # a higher one covers several refreshes of the offered bytes
+
+
+class AssumedAdmissions:
+    """Counts what the rate limits permit, for a driver that does not count admitted bytes."""
+
+    def __init__(self) -> None:
+        self._byte_count: IntArray = np.zeros(0, np.uint64)  # [offered and admitted, ...]
+
+    def count_bytes(self, state: RouterState) -> IntArray:
+        """Return a replacement of ``state.admitted_byte_count``."""
+        policies, offered_gbps, offered = (
+            state.policies,
+            state.offered_gbps,
+            state.offered_byte_count,
+        )
+        if offered_gbps.shape != offered.shape:
+            return state.admitted_byte_count
+        if self._byte_count.ndim != offered.ndim + 1:
+            self._byte_count = np.array([offered, np.zeros_like(offered)])
+        previous, admitted = resize_with_zeros(self._byte_count, offered.shape[-1])
+        policy_gbps = policies.paths.sum_by_demand(policies.compute_path_flow(offered_gbps))
+        permitted_gbps = policies.scatter_rates(policy_gbps, offered.shape)
+        fraction = np.divide(
+            permitted_gbps, offered_gbps, out=np.ones(offered.shape), where=offered_gbps > 0
+        )
+        # The first counts of a device can date from long before the agent's start.
+        step = (offered - previous) * ((offered > previous) & (previous > 0))
+        admitted = admitted + np.rint(step * np.nan_to_num(fraction)).astype(np.uint64)
+        self._byte_count = np.array([offered, admitted])
+        return admitted
 
 
 class AdmissionMeter:

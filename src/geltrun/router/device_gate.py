@@ -15,8 +15,11 @@ import math
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field, replace
 
+import numpy as np
+
 from geltrun.model.device import DesiredState
 from geltrun.model.messages import Advertisement, GrantReset, LinkAdvertisement
+from geltrun.model.plan import NO_POLICIES, PolicyTable
 from geltrun.router.bundles import find_partial_failures
 from geltrun.router.liveness import HOLD_TIME_S, MAX_HOLD_TIME_S
 from geltrun.router.shares.timing import FLOODING_BOUND_S
@@ -150,6 +153,15 @@ class DeviceGate:
             batch.changed_at_s += step_s
             batch.withdraw_at_s += step_s
         self._request_apply(now_s, is_topology_change=False)
+
+    def get_installed_policies(self, now_s: float) -> PolicyTable:
+        """Once they have expired, their rate limits are 0."""
+        if not (state := self.installed):
+            return NO_POLICIES
+        if now_s < state.expires_at_s:
+            return state.policies
+        limit_gbps = np.zeros_like(state.policies.rate_limit_gbps)
+        return replace(state.policies, rate_limit_gbps=limit_gbps)
 
     def compute_lag(self, now_s: float) -> float:
         """Return the age of the oldest change that the device lacks; 0 if there is none."""

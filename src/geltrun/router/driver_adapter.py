@@ -24,6 +24,7 @@ RESTART_DELAY_S = 1.0  # of ``Driver.run``
 MAX_REPORT_DELAY_S = 2.0
 TIMEOUT_STEP_COUNT = 16  # in which ``Driver.report_timeout_s`` is counted
 MAX_TIMEOUT_FACTOR = 6  # up to which it grows for a slow ``run``
+_DEMAND_FIELDS = "offered_gbps", "offered_byte_count", "admitted_byte_count"
 
 logger = logging.getLogger(__name__)
 
@@ -106,6 +107,7 @@ class DriverAdapter:
         if not self._meters_rates and age_s > self._report_interval_s + MAX_REPORT_DELAY_S:
             raise TimeoutError(f"the driver has reported no counters for {age_s:.0f} s")
         measurements = self._driver.get_measurements(now_s)
+        measurements = _match_classes(measurements)
         has_same_classes = self._offered_gbps.ndim == measurements.offered_byte_count.ndim
         if has_same_classes and not measurements.offered_gbps.any():
             measurements = replace(measurements, offered_gbps=self._offered_gbps)
@@ -117,7 +119,9 @@ class DriverAdapter:
             for name, array in vars(idle).items()
             if isinstance(array, np.ndarray)
         }
-        if failed_links:
+        if np.isnan(measurements.capacity_gbps).all():
+            resized["capacity_gbps"] = idle.capacity_gbps
+        elif failed_links:
             resized["capacity_gbps"] = np.minimum(resized["capacity_gbps"], idle.capacity_gbps)
         return replace(measurements, **resized)  # type: ignore[arg-type]  # all are arrays
 
@@ -175,6 +179,18 @@ class DriverAdapter:
     def _extend_report_timeout(self, silent_s: float) -> None:
         timeout_s = self._driver.report_timeout_s
         self._report_timeout_s = min(max(2 * silent_s, timeout_s), MAX_TIMEOUT_FACTOR * timeout_s)
+
+
+def _match_classes(measurements: Measurements) -> Measurements:
+    """The idle values have no classes, so they take the shape of a field that has them."""
+    arrays = {name: getattr(measurements, name) for name in _DEMAND_FIELDS}
+    shape = max((each.shape for each in arrays.values()), key=len)
+    for name, array in arrays.items():
+        if array.ndim < len(shape):
+            if array.any():
+                raise ValueError(f"{name} has shape {array.shape}; expected {shape}, with classes")
+            measurements = replace(measurements, **{name: np.zeros(shape, array.dtype)})  # type: ignore[arg-type]  # all are arrays
+    return measurements
 
 
 async def _await_call(call: Coroutine[object, object, None]) -> None:

@@ -29,7 +29,7 @@ from geltrun.model.messages import (
     RouterStatus,
     is_status_poll,
 )
-from geltrun.model.plan import NO_POLICIES, ForwardingKind, Routing
+from geltrun.model.plan import ForwardingKind, Routing
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
 from geltrun.model.topology import Topology
@@ -309,7 +309,7 @@ class RouterRuntime:
         else:
             policies = core.policies
             if gate:
-                policies = gate.installed.policies if gate.installed else NO_POLICIES
+                policies = gate.get_installed_policies(now_s)
             measurements: Measurements = (
                 driver.get_measurements(self.config, now_s)
                 if isinstance(driver, DriverAdapter) and is_measured

@@ -9,7 +9,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray
 from geltrun.model.limits import MAX_RATE_GBPS
 from geltrun.model.messages import RouterState
-from geltrun.router.admission_meter import AdmissionMeter
+from geltrun.router.admission_meter import AdmissionMeter, AssumedAdmissions
 from geltrun.router.counter_refreshes import RefreshTracker
 
 COUNTER_FIELDS = "offered_byte_count", "admitted_byte_count", "sent_byte_count"
@@ -27,6 +27,7 @@ class StateReader:
         self._measures_deliveries = is_emulated
         # The emulator admits exactly what its policies permit.
         self._admissions = None if is_emulated else AdmissionMeter()
+        self._assumed_admissions = AssumedAdmissions()
         self._refreshes = {name: RefreshTracker() for name in COUNTER_FIELDS}
 
     def read_measurements(self) -> RouterState:
@@ -36,6 +37,9 @@ class StateReader:
         state = self._get_state()
         delivered_gbps = float(_mask_invalid_rates(np.array(state.delivered_gbps)))
         self._measures_deliveries |= delivered_gbps > 0
+        admitted_gbps = self._admissions.measure_rates(state) if self._admissions else None
+        if self._admissions and admitted_gbps is None and not state.admitted_byte_count.any():
+            state = replace(state, admitted_byte_count=self._assumed_admissions.count_bytes(state))
         times_s = {
             name: refreshes.update(getattr(state, name), state.time_s)
             for name, refreshes in self._refreshes.items()
@@ -46,7 +50,7 @@ class StateReader:
             slice_load_gbps=_mask_invalid_rates(state.slice_load_gbps),
             policer_drop_gbps=_mask_invalid_rates(state.policer_drop_gbps),
             delivered_gbps=delivered_gbps if self._measures_deliveries else math.nan,
-            admitted_gbps=self._admissions.measure_rates(state) if self._admissions else None,
+            admitted_gbps=admitted_gbps,
             counted_at_s={name: t for name, t in times_s.items() if (t < state.time_s).any()},
         )
 

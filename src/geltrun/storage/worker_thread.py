@@ -30,6 +30,8 @@ class WorkerThread:
         def run_function() -> None:
             try:
                 finish: Callable[[], object] = partial(future.set_result, function())
+            except StopIteration as error:  # A future refuses it, and would never complete.
+                finish = partial(future.set_exception, RuntimeError(f"a job raised {error!r}"))
             except Exception as error:  # noqa: BLE001 (the future raises it)
                 finish = partial(future.set_exception, error)
             with suppress(RuntimeError):  # The loop has closed.

@@ -27,7 +27,7 @@ def test_the_offered_counter_omits_only_the_traffic_to_the_routers_site(tmp_path
         Routing(NO_POLICIES, NO_ALLOWANCE),
     )
     byte_count = np.uint64([1, 10, 100])
-    measurements = replace(build_idle_measurements(config), offered_byte_count=byte_count)
+    measurements = replace(build_idle_measurements(config, ()), offered_byte_count=byte_count)
     status = RouterStatus(router, "test", 0, 0, 0, ForwardingKind.SAFE, 0.0, 0.0, ())
     state = build_router_state(config, status, NO_POLICIES, NO_ALLOWANCE, measurements, 0.0)
     values = {each.metric: each.value for each in collect_router_samples(config, state)}

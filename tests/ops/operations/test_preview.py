@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from geltrun.model.errors import InputError
 from geltrun.ops.operations import preview
 from geltrun.ops.operations.guard import Change, Guard
+from geltrun.storage.worker_thread import WorkerThread
 from tests.ops.operations import test_guard
 
 cluster, deployment = test_guard.cluster, test_guard.deployment
@@ -32,6 +34,21 @@ def test_unforced_command_is_refused_if_its_prediction_times_out(stalled_preview
         asyncio.run(stalled_preview.review_change({}))
     with pytest.raises(InputError, match=r"the loss is unknown after 0\.02 s.*--force"):
         asyncio.run(stalled_preview.check_change())
+
+
+def test_a_command_is_refused_at_once_if_no_device_can_be_read(stalled_preview):
+    guard = stalled_preview.guard
+    stalled_preview.guard = replace(guard, snapshot=replace(guard.snapshot, routers={}))
+    with pytest.raises(InputError, match="no router reports its traffic"):
+        asyncio.run(stalled_preview.review_change({}))
+
+
+def test_a_job_that_raises_stop_iteration_completes():
+    async def run_job():
+        await asyncio.wait_for(WorkerThread("test").run(iter(()).__next__), 10)
+
+    with pytest.raises(RuntimeError, match="StopIteration"):
+        asyncio.run(run_job())
 
 
 def test_forced_command_continues_without_its_prediction(stalled_preview):

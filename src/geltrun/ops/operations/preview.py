@@ -107,9 +107,13 @@ class Preview:
     def _check_timeout_s(self) -> float:
         return max(self.client.timeout_s, MIN_CHECK_TIMEOUT_S)
 
-    @staticmethod
-    async def _run_solver(function: Callable[[], Result], timeout_s: float) -> Result:
+    async def _run_solver(self, function: Callable[[], Result], timeout_s: float) -> Result:
         """The process can exit while the thread still runs."""
+        if not self.guard.snapshot.routers:
+            raise InputError(
+                "the loss is unknown, since no router reports its traffic;"
+                " `geltrun status` names the devices that cannot be read"
+            )
         try:
             return await asyncio.wait_for(WorkerThread("prediction").run(function), timeout_s)
         except TimeoutError:

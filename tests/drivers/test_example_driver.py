@@ -1,0 +1,97 @@
+"""What observers get from the guide's driver, which reports only offered bytes and failed links."""
+
+import asyncio
+import json
+import math
+from contextlib import asynccontextmanager
+from dataclasses import replace
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import numpy as np
+
+from geltrun.clock import node_clock
+from geltrun.model.device import build_idle_measurements, build_router_state
+from geltrun.model.settings import ClusterSettings
+from geltrun.node.metrics import Metric
+from geltrun.node.monitoring.router_metrics import collect_router_samples
+from geltrun.router.driver_adapter import DriverAdapter
+from geltrun.router.service import RouterService
+from geltrun.router.state_reader import StateReader
+from tests.cases.harness.guide_driver import ExampleDriver
+from tests.drivers.test_agent import ROUTERS
+from tests.router.loopback_cluster import DEPLOYMENT, ROUTING, LoopbackCluster, run_in_event_loop
+from tests.topologies import build_topology
+
+CONFIG = DEPLOYMENT.build_router_config(0)
+OFFERED_GBPS = [0, 0, 0, 200.0]
+
+
+def write_device(directory, monkeypatch, offered_gbps=OFFERED_GBPS):
+    monkeypatch.chdir(directory)
+    rates = {f"s{site}": (np.array(offered_gbps) * (site == 0)).tolist() for site in range(4)}
+    (directory / "device.json").write_text(json.dumps({"offered_gbps": rates}))
+
+
+class ExampleCluster(LoopbackCluster):
+    def __init__(self, root):
+        super().__init__(root, ROUTERS, cycle_s=60.0)
+        self.services = {}
+
+    def start_node(self, name):
+        service = RouterService(self._build_context(name), math.inf, ExampleDriver)
+        self.services[name] = service
+        self._tasks[name] = asyncio.create_task(service.run_forever())
+
+
+@asynccontextmanager
+async def start_cluster(root):
+    async with ExampleCluster(root) as cluster:
+        assert not (await cluster.install_plan()).refusal
+        yield cluster
+
+
+@run_in_event_loop
+async def test_a_state_with_counters_by_class_can_be_read(tmp_path, monkeypatch):
+    write_device(tmp_path, monkeypatch, [[0] * 4, OFFERED_GBPS, [0] * 4])
+    async with start_cluster(tmp_path) as cluster:
+        state = await cluster.wait_for_state("router-0", lambda e: e.admitted_byte_count.any())
+    metrics = {each.metric for each in collect_router_samples(CONFIG, state)}
+    assert Metric.ROUTER_CLASS_ADMITTED_BYTES_TOTAL in metrics
+
+
+def test_the_admitted_counter_follows_the_rate_limits():
+    def build_state(byte_count):
+        measurements = replace(
+            build_idle_measurements(CONFIG),
+            offered_gbps=np.array(OFFERED_GBPS),
+            offered_byte_count=np.uint64([0, 0, 0, byte_count]),
+        )
+        return build_router_state(CONFIG, Mock(), ROUTING.policies, Mock(), measurements, 0.0)
+
+    states = map(build_state, [0, 10**15, 10**15 + 1000, 50, 550])  # The device restarts once.
+    reader = StateReader(states.__next__, Mock(), is_emulated=False)
+    byte_counts = [reader.read_measurements().admitted_byte_count[3] for _ in range(5)]
+    assert byte_counts == [0, 0, 200, 200, 300]
+
+
+def test_the_capacities_follow_a_migration(tmp_path, monkeypatch):
+    write_device(tmp_path, monkeypatch)
+    driver = ExampleDriver(SimpleNamespace(settings=ClusterSettings()), CONFIG)
+    links = [(0, 1, 400, 1), (1, 3, 100, 1), (0, 2, 100, 1), (2, 3, 100, 1), (0, 3, 70, 1)]
+    network = replace(CONFIG.network, topology=build_topology(links))
+    config = replace(CONFIG, network=network, policer_share=np.ones((2, 3)))
+    adapter = DriverAdapter(driver, Mock(), Mock(), Mock())
+    adapter.set_failed_links([2])
+    assert adapter.get_measurements(config, 0.0).capacity_gbps.tolist() == [400, 0, 70]
+
+
+@run_in_event_loop
+async def test_expired_policies_of_a_device_admit_nothing(tmp_path, monkeypatch):
+    write_device(tmp_path, monkeypatch)
+    async with start_cluster(tmp_path) as cluster:
+        runtime = cluster.services["router-0"]._runtime
+        gate = runtime._sequencer.gate
+        assert runtime.get_control_state().policies.rate_limit_gbps.all()
+        gate.installed = replace(gate.installed, expires_at_s=node_clock.read_time())
+        assert runtime.get_control_state().policies.rate_limit_gbps.tolist() == [0]
