@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import math
+import signal
 import socket
 import time
 from dataclasses import replace
@@ -18,7 +19,7 @@ from geltrun.model.classes import LatencyBound, TrafficClass
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_POLICIES, PolicyTable
 from geltrun.model.settings import Mode
-from tests.drivers.packet_network import PacketTestbed
+from tests.drivers.packet_network import BYTES_PER_GIGABIT, PacketTestbed
 from tests.topologies import build_topology
 
 # Three paths from site 0 to site 3: direct, through 1 and through 2.
@@ -101,6 +102,26 @@ def test_a_transit_policer_holds_only_its_own_slice(mode, expected_gbps):
         assert traffic.offered[4] / 2 - 35 == approx(expected_gbps, rel=0.1)
 
     with PacketTestbed(DIAMOND, mode) as testbed:
+        asyncio.run(run(testbed))
+
+
+def test_the_backlog_of_a_paused_switch_adds_under_five_percent_to_a_second():
+    async def run(testbed):
+        await start_diamond(testbed, build_policy((0, 256, 0)), 50)
+        await testbed.send_traffic(0.2)
+        (switch := testbed.network._daemons[1]).send_signal(signal.SIGSTOP)
+        await testbed.send_traffic(0.6)
+        time.sleep(0.1)
+        first = testbed.counters.read_sample()
+        switch.send_signal(signal.SIGCONT)
+        while testbed.counters.read_sample().offered[4] == first.offered[4]:
+            await asyncio.sleep(0.001)
+        await asyncio.sleep(0.01)
+        last = testbed.counters.read_sample()
+        gigabits = (last.offered - first.offered)[4] / BYTES_PER_GIGABIT
+        assert gigabits - 100 * (last.time_s - first.time_s)[4] < 5
+
+    with PacketTestbed(DIAMOND) as testbed:
         asyncio.run(run(testbed))
 
 
@@ -299,6 +320,22 @@ def test_a_slice_policer_drops_the_lowest_class():
 
     chain = build_topology([(0, 1, 100, 1), (1, 2, 100, 1), (0, 3, 100, 1)])
     with PacketTestbed(chain, latency_bound=LatencyBound()) as testbed:
+        asyncio.run(run(testbed))
+
+
+def test_packets_without_ports_take_the_heaviest_path():
+    async def run(testbed):
+        await testbed.apply_all()
+        for path, (socket_type, protocol, payload_bytes) in itertools.product(range(3), packets):
+            await testbed.apply_change(0, policies=build_policy(np.roll([254, 1, 1], path)))
+            with enter_namespace(testbed.network.layout.get_host_namespace(0)):
+                sender = socket.socket(type=socket_type, proto=protocol)
+            with sender, testbed.measure_traffic() as traffic:
+                sender.sendto(bytes(payload_bytes), ("10.0.3.2", 5000))
+            assert np.flatnonzero(traffic.offered[FIRST_ARCS]).tolist() == [path]
+
+    packets = (socket.SOCK_DGRAM, 0, 4000), (socket.SOCK_RAW, socket.IPPROTO_GRE, 500)
+    with PacketTestbed(DIAMOND) as testbed:
         asyncio.run(run(testbed))
 
 

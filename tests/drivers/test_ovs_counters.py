@@ -58,6 +58,18 @@ def test_drops_are_counted_whenever_the_switch_and_the_interface_started(
     assert history.build_measurements(np.ones(2)).dropped_byte_count[0] == 10_000
 
 
+def test_an_empty_switch_has_no_rates_and_lowers_no_later_ones(tmp_path):
+    history = CounterHistory(RecordedRun(tmp_path, [[1, 1]]).deployment.build_router_config(0), 1e6)
+    meter_ids = np.array([MeterKind.OFFERED.get_meter_id(INDEX)])
+    for index in range(7):
+        assert not history.has_rates
+        count = int(index >= 5)  # of meters
+        byte_count = np.full(count, (index - 5) * 12_500_000)
+        history.add_sample(MeterSample(index / 10, meter_ids[:count], byte_count), {})
+    assert history.has_rates
+    assert history.build_measurements(np.ones(2)).offered_gbps[3] == pytest.approx(1)
+
+
 @pytest.mark.parametrize(("load_fraction", "is_limited"), [(1.0, False), (1.05, True)])
 def test_only_a_slice_above_its_share_has_its_classes_limited_or_its_bucket_drained(
     tmp_path, load_fraction, is_limited

@@ -3,7 +3,9 @@
 import asyncio
 import re
 import select
+import signal
 import subprocess
+import time
 from contextlib import asynccontextmanager, closing, suppress
 from unittest.mock import Mock
 
@@ -157,6 +159,29 @@ async def test_the_links_of_a_dead_switch_count_as_failed(testbed, monkeypatch):
         await wait_until(lambda: get_failed_links() == {0})
         await asyncio.to_thread(testbed.network.restart_switch, 0)
         await wait_until(lambda: not get_failed_links())
+
+
+@run_in_event_loop
+async def test_the_links_of_a_hung_switch_fail_before_its_read_times_out(testbed, monkeypatch):
+    def get_failed_links():
+        return listener.set_failed_links.call_args.args[0]
+
+    monkeypatch.setattr(ovs_driver, "OUTAGE_DELAY_S", 0.5)
+    monkeypatch.setattr(ovs_driver, "READ_TIMEOUT_S", 1000.0)
+    async with run_driver(testbed) as listener:
+        testbed.network._daemons[0].send_signal(signal.SIGSTOP)
+        await wait_until(lambda: get_failed_links() == {0})
+        testbed.network._daemons[0].send_signal(signal.SIGCONT)
+        await wait_until(lambda: not get_failed_links())
+
+
+@run_in_event_loop
+async def test_a_pause_of_the_agent_fails_no_link(testbed):
+    async with run_driver(testbed) as listener:
+        time.sleep(ovs_driver.OUTAGE_DELAY_S + 0.1)
+        poll_count = listener.receive_counters.call_count
+        await wait_until(lambda: listener.receive_counters.call_count > poll_count + 1)
+    assert not any(each.args[0] for each in listener.set_failed_links.call_args_list)
 
 
 @run_in_event_loop

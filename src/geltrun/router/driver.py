@@ -49,6 +49,7 @@ class Driver(ABC):
     report_timeout_s = 10.0  # without ``receive_counters``, the agent then cancels ``run``
     # Without a report for this long after a restart, every link counts as having a signal.
     first_report_timeout_s = 3.0
+    measures_deliveries = False  # otherwise ``delivered_gbps`` is unknown until it is positive
     is_emulated = False  # it logs its own measurements, and carries the scenario's traffic
 
     def __init__(self, context: NodeContext, config: RouterConfig) -> None:

@@ -4,7 +4,7 @@ A meter cannot prefer a class. So while a slice exceeds its policer, a meter in 
 each lower class to what the higher ones leave. The policer alone guarantees the share.
 
 A healthy slice can fill its share exactly, and its policies pass bursts. So it exceeds its policer
-only once its excess would have used up most of the policer's token bucket.
+only once its excess is far above those bursts.
 """
 
 import numpy as np
@@ -14,7 +14,6 @@ from geltrun.drivers.ovs.openflow import MeterCommand
 from geltrun.drivers.ovs.pipeline import (
     MAX_RATE_KBPS,
     MIN_BURST_KBIT,
-    POLICER_BURST_S,
     MeterKind,
     encode_meter,
     get_queue_index,
@@ -25,7 +24,8 @@ from geltrun.model.classes import CLASS_COUNT
 MARGIN = 0.1  # of the higher classes' load; it keeps tokens in the policer's bucket
 # Of the policer's rate. A change refills the meter's bucket, so it must not follow noise.
 MIN_DECREASE, MIN_INCREASE = 0.02, 0.1
-MAX_BUCKET_USE = 0.75
+MAX_EXCESS_S = 0.1  # of the policer's rate; no more is remembered
+MIN_EXCESS_FRACTION = 0.75  # of that
 RATE_TOLERANCE = 1.005  # so that an old excess decays, even if the load then equals the rate
 
 
@@ -59,6 +59,6 @@ class ClassLimits:
         previous, self._sample = self._sample or sample, sample
         passed_kbit = RATE_TOLERANCE * policer_kbps * (sample.time_s - previous.time_s)
         excess_kbit = self._excess_kbit + (sample.load - previous.load) / 125 - passed_kbit
-        burst_kbit = MIN_BURST_KBIT + POLICER_BURST_S * policer_kbps
-        self._excess_kbit = np.clip(excess_kbit, 0, burst_kbit)
-        return self._excess_kbit > MAX_BUCKET_USE * burst_kbit
+        max_kbit = MIN_BURST_KBIT + MAX_EXCESS_S * policer_kbps
+        self._excess_kbit = np.clip(excess_kbit, 0, max_kbit)
+        return self._excess_kbit > MIN_EXCESS_FRACTION * max_kbit

@@ -56,9 +56,14 @@ class CounterHistory:
         self._scale = KBPS_PER_GBPS / kbps_per_gbps
         self._outgoing_arc = config.network.topology.find_outgoing_arcs(config.site)
         self._samples = deque[CounterSample]()
+        self._has_meters = False  # in the last sample; an empty switch counts nothing
         self._dropped = np.zeros(len(self._outgoing_arc), np.int64)
         # The meters and the kernel's counters start at different times, and restart separately.
         self._drop_offset: IntArray = self._dropped
+
+    @property
+    def has_rates(self) -> bool:
+        return self._has_meters and len(self._samples) > 1
 
     def add_sample(self, meters: MeterSample, sent_bytes: dict[str, int]) -> None:
         def select_meters(kind: MeterKind, *shape: int) -> IntArray:
@@ -85,6 +90,9 @@ class CounterHistory:
         samples, delivered = self._samples, select_meters(MeterKind.DELIVERED, 1)
         if samples and ((offered < samples[-1].offered).any() or (load < samples[-1].load).any()):
             samples.clear()  # The switch has restarted.
+        if not self._has_meters:
+            samples.clear()
+        self._has_meters = len(meter_id) > 0
         is_reset = sent < samples[-1].sent if samples else True
         offset = self._dropped + sent - load.sum(axis=0)
         self._drop_offset = np.where(is_reset, offset, self._drop_offset)

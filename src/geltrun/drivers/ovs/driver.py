@@ -34,14 +34,17 @@ POLL_INTERVAL_S = 0.1
 # All routers poll at the same instants, shortly before their agents sample the measurements.
 POLL_PHASE_S = 0.075
 READ_TIMEOUT_S = 5.0
-# A switch that is still unreadable this long after a failed read forwards nothing, although its
-# interfaces keep their carriers. One that restarts sooner keeps its links.
+# A switch that has not responded for this long forwards nothing, although its interfaces keep
+# their carriers. One that restarts sooner keeps its links.
 OUTAGE_DELAY_S = 2.5
+OUTAGE_STEP_COUNT = 10  # in which that is counted, so that a pause of the agent is only one
 
 logger = logging.getLogger(__name__)
 
 
 class OvsDriver(Driver):
+    measures_deliveries = True
+
     def __init__(self, context: NodeContext, config: RouterConfig, switch: Switch) -> None:
         super().__init__(context, config)
         self._switch = switch
@@ -56,7 +59,7 @@ class OvsDriver(Driver):
         self._measurements: Measurements | None = None  # of the last sample, once computed
         self._class_limits: ClassLimits | None = None  # None unless the switch has their meters
         self._failed_links: frozenset[int] | None = None
-        self._outage_timer: asyncio.TimerHandle | None = None  # from a failed read to the next read
+        self._outage_timer: asyncio.TimerHandle | None = None  # each read restarts it
         self._is_switch_down = False
 
     async def apply_state(self, state: DesiredState) -> None:
@@ -82,23 +85,24 @@ class OvsDriver(Driver):
         with closing(InterfaceMonitor(self._switch.namespace_path)) as monitor:
             loop.add_reader(monitor.notifications, self._report_links, monitor, listener)
             try:
+                self._outage_timer = self._outage_timer or self._start_outage_timer(listener)
                 self._report_links(monitor, listener)
                 async with asyncio.timeout(READ_TIMEOUT_S):
                     reader = await OpenFlowConnection.open(self._switch.openflow_path)
                 with closing(reader):
                     await self._poll_switch(reader, monitor, listener)
+            except asyncio.CancelledError:
+                self._cancel_outage_timer()
+                raise
             except Exception:
                 self._record_state_loss(listener)
-                self._outage_timer = self._outage_timer or loop.call_later(
-                    OUTAGE_DELAY_S, self._report_outage, listener
-                )
                 raise
             finally:
                 loop.remove_reader(monitor.notifications)
                 self._history = None
 
     def get_measurements(self, now_s: float) -> Measurements:
-        if not self._history:
+        if not (self._history and self._history.has_rates):
             raise RunError(f"no counters have been read from {self._switch.openflow_path}")
         if not self._measurements:
             config = self._history.config
@@ -125,15 +129,21 @@ class OvsDriver(Driver):
         failed_links = monitor.find_failed_links(links := self._list_links())
         self._set_failed_links(frozenset(links) if self._is_switch_down else failed_links, listener)
 
-    def _report_outage(self, listener: DriverListener) -> None:
-        logger.error("the switch does not respond, so its links count as failed")
-        self._is_switch_down = True
-        self._set_failed_links(frozenset(self._list_links()), listener)
+    def _start_outage_timer(self, listener: DriverListener, step: int = 1) -> asyncio.TimerHandle:
+        def count_step() -> None:
+            if step < OUTAGE_STEP_COUNT:
+                self._outage_timer = self._start_outage_timer(listener, step + 1)
+                return
+            logger.error("the switch does not respond, so its links count as failed")
+            self._is_switch_down = True
+            self._set_failed_links(frozenset(self._list_links()), listener)
 
-    def _end_outage(self) -> None:
+        return asyncio.get_running_loop().call_later(OUTAGE_DELAY_S / OUTAGE_STEP_COUNT, count_step)
+
+    def _cancel_outage_timer(self) -> None:
         if self._outage_timer:
             self._outage_timer.cancel()
-        self._outage_timer, self._is_switch_down = None, False
+        self._outage_timer = None
 
     def _set_failed_links(self, failed_links: frozenset[int], listener: DriverListener) -> None:
         if failed_links != self._failed_links:
@@ -161,7 +171,8 @@ class OvsDriver(Driver):
                     )
                 self._history.add_sample(meters, monitor.read_sent_bytes())
                 self._measurements = None
-                self._end_outage()
+                self._cancel_outage_timer()
+                self._outage_timer, self._is_switch_down = self._start_outage_timer(listener), False
                 self._report_links(monitor, listener)
                 listener.receive_counters(self._history.get_offered_counts(), now_s)
                 await self._check_program(listener)

@@ -92,6 +92,7 @@ IP_PROTO = Field(10, 1)
 IPV4_DST = Field(12, 4)
 TCP_SRC = Field(13, 2)
 UDP_SRC = Field(15, 2)
+IS_FRAGMENT = struct.pack("!HBBBB", 1, 26 << 1 | 1, 2, 1, 1)  # ``ip_frag=yes`` of ovs-fields(7)
 
 
 class FlowKey(NamedTuple):

@@ -59,7 +59,9 @@ ETH_TYPE_IPV4 = 0x0800
 CLASS_DSCP = {TrafficClass.INTERACTIVE: 46, TrafficClass.DEFAULT: 0, TrafficClass.BULK: 8}
 
 POLICY_BURST_S = 0.03
-POLICER_BURST_S = 0.1  # it must pass the bursts of the policies
+# It must pass the bursts of the policies. A full link gets at most this much more in any second,
+# also from a switch that forwards its backlog.
+POLICER_BURST_S = 0.035
 MIN_BURST_KBIT = 17  # a full frame, or two of 1,000 bytes
 SATURATED_BURST_S, SATURATED_BURST_KBIT = 0.005, 4  # half a batch, and half a packet
 MAX_PADDING_BYTES, MAX_PADDING_COUNT = 60_000, 64
@@ -337,20 +339,29 @@ def _build_policy_flows(
     """``split`` has each path's segments and weight.
 
     A path takes the buckets below the sum of the weights up to its own, except those of earlier
-    paths, which have a higher priority. The last path also takes packets without ports.
+    paths, which have a higher priority. Fragments and other packets without ports cannot be split,
+    so they take the path with the highest rate limit.
     """
     flows, is_policy = {}, METADATA.match(index)
-    total_weight, summed_weight = sum(weight for _, weight in split), 0
+    weights, summed_weight = [weight for _, weight in split], 0
+    total_weight, heaviest_path = sum(weights), weights.index(max(weights))
     for path, ((segments, weight), meter_id) in enumerate(zip(split, meter_ids, strict=True)):
         summed_weight += weight
-        path_key, priority = meter_id << 32 | index, len(split) - 1 - path
+        path_key, priority = meter_id << 32 | index, len(split) - path
         flows[FlowKey(Table.LIMIT, 0, METADATA.match(path_key))] = encode_instructions(
             meter_id, b"", index, Table.ADMITTED
         )
         actions = _encode_path(segments, index % CLASS_COUNT, slice_index)
         instructions = encode_instructions(0, actions, path_key, Table.LEASE)
         bucket_count = summed_weight * BUCKET_COUNT // total_weight
-        for match in _list_bucket_matches(bucket_count) if priority else [b""]:
+        matches = [(priority, each) for each in _list_bucket_matches(bucket_count)]
+        if path == heaviest_path:
+            if bucket_count == BUCKET_COUNT:  # The next flow takes its buckets too.
+                matches = []
+            matches.append((0, b""))
+            if path:  # The switch gives a fragment port 0, which is in the first bucket.
+                matches.append((len(split) + 1, _IS_IPV4 + openflow.IS_FRAGMENT))
+        for priority, match in matches:
             flows[FlowKey(Table.SPLIT, priority, is_policy + match)] = instructions
     return flows
 
@@ -369,6 +380,8 @@ def _list_bucket_matches(bucket_count: int) -> list[bytes]:
 
     A port's bucket is its bits in reverse order, so any run of ports is split evenly.
     """
+    if bucket_count == BUCKET_COUNT:
+        return [_IS_IPV4 + openflow.IP_PROTO.match(protocol) for protocol in _SOURCE_PORTS]
     matches, value = [], 0
     for bit in range(BUCKET_BITS):
         if bucket_count >> BUCKET_BITS - 1 - bit & 1:
