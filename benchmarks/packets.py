@@ -79,6 +79,8 @@ def measure_maintenance(arguments: argparse.Namespace, seed: int, root: Path) ->
     result = check_maintenance(
         scenario, root, arguments.cycle_seconds, _list_rate_options(arguments)
     )
+    rows = [{"event": each.name.lower()} | row for each, row in result.loss_causes.items()]
+    print(tabulate(rows, headers="keys", floatfmt=".3%"), flush=True)
     yield {
         "rollout loss": f"{result.rollout_loss:.3%}",
         "drain loss": f"{result.drain_loss:.3%}",

@@ -51,6 +51,7 @@ class MaintenanceResult:
     max_utilization: float
     transfer_fraction: float  # of the bytes that the connection was to send
     max_stall_s: float  # in which it delivered nothing
+    loss_causes: dict[Cycle, dict[str, float]]  # see ``PacketTrace.attribute_loss``
     trace: PacketTrace
 
 
@@ -108,10 +109,10 @@ def check_maintenance(
     trace, transferred_gbps = asyncio.run(trace_run(root / "run", arguments, operate))
 
     # A cycle's window starts just before it, to include its rollout.
-    loss = {
-        each: trace.compute_loss(each * cycle_s - 0.3, end * cycle_s - 0.2)
-        for each, end in itertools.pairwise(Cycle)
+    windows_s = {
+        e: (e * cycle_s - 0.3, end * cycle_s - 0.2) for e, end in itertools.pairwise(Cycle)
     }
+    loss = {each: trace.compute_loss(*window_s) for each, window_s in windows_s.items()}
     utilization = trace.compute_utilization()
     window_cycle = trace.time_s[: len(utilization)] // cycle_s
     load = utilization[:, [arc, arc ^ 1]].sum(axis=1)
@@ -131,6 +132,7 @@ def check_maintenance(
         utilization.max(),
         transferred_gbps.mean() / transfer_gbps,
         max(stalls, default=0) * SAMPLE_INTERVAL_S,
+        {each: trace.attribute_loss(*window_s) for each, window_s in windows_s.items()},
         trace,
     )
 

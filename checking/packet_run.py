@@ -1,7 +1,7 @@
 """Runs ``geltrun run --data-plane ovs``, and judges it by the kernel's counters and by iperf3.
 
-It reads only the run's inputs and its start time. The one figure that the kernel cannot give, the
-load before the slice policers, comes straight from the switches' meters.
+It reads only the run's inputs and its start time. What the kernel cannot give, the load before the
+slice policers and the drops of the meters, comes straight from the switches.
 """
 
 import asyncio
@@ -91,6 +91,7 @@ class PacketTrace:
     kernel: KernelSample
     meter_time_s: np.ndarray  # [sample, arc]
     policer_bytes: np.ndarray  # [sample, arc], before the policers
+    meter_drop_bytes: np.ndarray  # [sample, router, rate limits and policers]; NaN once killed
     exit_status: int
 
     @cached_property
@@ -123,6 +124,18 @@ class PacketTrace:
         """Return the part of the bytes that hosts sent in that time and no host received."""
         sent, lost = self._select_losses(start_s, end_s)[1:]
         return (lost[-1] - lost[0]) / (sent[-1] - sent[0])
+
+    def attribute_loss(self, start_s: float, end_s: float) -> dict[str, float]:
+        """Divide ``compute_loss`` by where the packets were dropped."""
+        first, last = np.flatnonzero((self.time_s >= start_s) & (self.time_s <= end_s))[[0, -1]]
+        limit_bytes, policer_bytes = np.nansum(
+            self.meter_drop_bytes[last] - self.meter_drop_bytes[first], axis=0
+        )
+        queue_bytes = (self.kernel.dropped[last] - self.kernel.dropped[first]).sum()
+        sent_bytes = (self.kernel.host_sent[last] - self.kernel.host_sent[first]).sum()
+        byte_counts = {"limits": limit_bytes, "policers": policer_bytes, "queues": queue_bytes}
+        losses = {name: float(count / sent_bytes) for name, count in byte_counts.items()}
+        return losses | {"elsewhere": self.compute_loss(start_s, end_s) - sum(losses.values())}
 
     def compute_delivery(self) -> float:
         """Return the bytes that hosts received, as a fraction of the scenario's traffic."""
@@ -202,17 +215,19 @@ def _find_lab(path: Path) -> RunningLab | None:
     return None
 
 
-async def _collect_samples(lab: RunningLab) -> tuple[KernelSample, np.ndarray, np.ndarray]:
+async def _collect_samples(
+    lab: RunningLab,
+) -> tuple[KernelSample, np.ndarray, np.ndarray, np.ndarray]:
     with suppress(PermissionError):
         os.nice(PACKET_NICENESS - 2)  # of this thread
-    topology, samples, meters = lab.scenario.topology, [], []
+    topology, samples, meters, drops = lab.scenario.topology, [], [], []
     end_s = lab.settings.get_cycle_start(RunDirectory(lab.directory).read_manifest().cycle_count)
     with KernelCounters(lab.layout, topology) as counters:
         switches = []
         for router in range(topology.router_count):
             connection = await OpenFlowConnection.open(lab.layout.get_switch(router).openflow_path)
             counters.enter_context(closing(connection))
-            switches.append((connection, topology.find_outgoing_arcs(router)))
+            switches.append((connection, topology.find_outgoing_arcs(router), router))
         await lab.wait_for_cycle(0)
         while time.time() < end_s - 3 * SAMPLE_INTERVAL_S:
             await asyncio.sleep(
@@ -220,20 +235,28 @@ async def _collect_samples(lab: RunningLab) -> tuple[KernelSample, np.ndarray, n
             )
             samples.append(counters.read_sample())
             meters.append(sample := np.full((2, topology.arc_count), np.nan))
-            reads = (_read_policer_input(*each, sample) for each in switches)
+            drops.append(np.full((topology.router_count, 2), np.nan))
+            reads = (_read_meters(*each, sample, drops[-1]) for each in switches)
             errors = await asyncio.gather(*reads, return_exceptions=True)  # of a killed switch
             switches = [each for each, error in zip(switches, errors, strict=True) if not error]
     columns = (
         np.array([getattr(each, field.name) for each in samples]) for field in fields(KernelSample)
     )
-    return KernelSample(*columns), *np.swapaxes(meters, 0, 1)
+    return KernelSample(*columns), *np.swapaxes(meters, 0, 1), np.array(drops)
 
 
-async def _read_policer_input(
-    connection: OpenFlowConnection, arcs: np.ndarray, sample: np.ndarray
+async def _read_meters(
+    connection: OpenFlowConnection,
+    arcs: np.ndarray,
+    router: int,
+    sample: np.ndarray,
+    drop_bytes: np.ndarray,
 ) -> None:
     time_s, meter_id, byte_count = await connection.read_meters()
     kind, index = np.divmod(meter_id, 1 << METER_INDEX_BITS)
     port = index[kind == MeterKind.LOAD] % ACCESS_PORT - 1
     sample[0, arcs] = time_s + time.time() - time.monotonic()
     sample[1, arcs] = np.bincount(port, byte_count[kind == MeterKind.LOAD], len(arcs))
+    total = np.bincount(kind, byte_count, max(MeterKind) + 1)
+    drop_bytes[router, 0] = total[MeterKind.OFFERED] - total[MeterKind.ADMITTED]
+    drop_bytes[router, 1] = total[MeterKind.LOAD] - total[MeterKind.PASSED]
