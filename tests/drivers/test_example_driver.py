@@ -8,19 +8,30 @@ from dataclasses import replace
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import grpc
 import numpy as np
+import pytest
 
 from geltrun.clock import node_clock
 from geltrun.model.device import build_idle_measurements, build_router_state
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.traffic import SHORT_READING_S
 from geltrun.node.metrics import Metric
 from geltrun.node.monitoring.router_metrics import collect_router_samples
+from geltrun.node.transport import OBSERVER
+from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.router.driver_adapter import DriverAdapter
 from geltrun.router.service import RouterService
 from geltrun.router.state_reader import StateReader
-from tests.cases.harness.guide_driver import ExampleDriver
+from tests.cases.harness.guide_driver import ExampleDriver, Session
 from tests.drivers.test_agent import ROUTERS
-from tests.router.loopback_cluster import DEPLOYMENT, ROUTING, LoopbackCluster, run_in_event_loop
+from tests.router.loopback_cluster import (
+    DEPLOYMENT,
+    ROUTING,
+    TIMEOUT_S,
+    LoopbackCluster,
+    run_in_event_loop,
+)
 from tests.topologies import build_topology
 
 CONFIG = DEPLOYMENT.build_router_config(0)
@@ -34,9 +45,9 @@ def write_device(directory, monkeypatch, offered_gbps=OFFERED_GBPS):
 
 
 class ExampleCluster(LoopbackCluster):
-    def __init__(self, root):
+    def __init__(self, root, cache_s):
         super().__init__(root, ROUTERS, cycle_s=60.0)
-        self.services = {}
+        self.settings, self.services = replace(self.settings, gnmi_cache_s=cache_s), {}
 
     def start_node(self, name):
         service = RouterService(self._build_context(name), math.inf, ExampleDriver)
@@ -45,8 +56,8 @@ class ExampleCluster(LoopbackCluster):
 
 
 @asynccontextmanager
-async def start_cluster(root):
-    async with ExampleCluster(root) as cluster:
+async def start_cluster(root, cache_s=0.0):
+    async with ExampleCluster(root, cache_s) as cluster:
         assert not (await cluster.install_plan()).refusal
         yield cluster
 
@@ -55,9 +66,31 @@ async def start_cluster(root):
 async def test_a_state_with_counters_by_class_can_be_read(tmp_path, monkeypatch):
     write_device(tmp_path, monkeypatch, [[0] * 4, OFFERED_GBPS, [0] * 4])
     async with start_cluster(tmp_path) as cluster:
-        state = await cluster.wait_for_state("router-0", lambda e: e.admitted_byte_count.any())
+        client = RouterClient(await cluster.connect(OBSERVER, "router-0"))
+        while not (state := await client.get_state(TIMEOUT_S, True)).admitted_byte_count.any():
+            await asyncio.sleep(0.02)
     metrics = {each.metric for each in collect_router_samples(CONFIG, state)}
     assert Metric.ROUTER_CLASS_ADMITTED_BYTES_TOTAL in metrics
+
+
+@run_in_event_loop
+async def test_a_rate_is_unknown_until_cached_counters_have_changed(tmp_path, monkeypatch):
+    async def read_offered_bytes(_):
+        return np.uint64([0, 0, 0, 10**15])
+
+    write_device(tmp_path, monkeypatch)
+    monkeypatch.setattr(Session, "read_offered_bytes", read_offered_bytes)
+    async with start_cluster(tmp_path, cache_s=300.0) as cluster:
+        await asyncio.sleep(3 * SHORT_READING_S)
+        client = RouterClient(await cluster.connect(OBSERVER, "router-0"))
+        assert (await client.get_state(TIMEOUT_S, allows_unmeasured=True)).data_plane_error
+        with pytest.raises(grpc.aio.AioRpcError):
+            await client.get_state(TIMEOUT_S)
+        while (
+            state := cluster.services["router-0"]._states.read_available_state()
+        ).data_plane_error:
+            await asyncio.sleep(0.02)
+    assert state.offered_byte_count[3] == 10**15  # for gNMI and the metrics
 
 
 def test_the_admitted_counter_follows_the_rate_limits():
@@ -75,7 +108,7 @@ def test_the_admitted_counter_follows_the_rate_limits():
     assert byte_counts == [0, 0, 200, 200, 300]
 
 
-def test_the_capacities_follow_a_migration(tmp_path, monkeypatch):
+def test_the_capacities_follow_a_migration_and_the_loads_are_unknown(tmp_path, monkeypatch):
     write_device(tmp_path, monkeypatch)
     driver = ExampleDriver(SimpleNamespace(settings=ClusterSettings()), CONFIG)
     links = [(0, 1, 400, 1), (1, 3, 100, 1), (0, 2, 100, 1), (2, 3, 100, 1), (0, 3, 70, 1)]
@@ -83,7 +116,9 @@ def test_the_capacities_follow_a_migration(tmp_path, monkeypatch):
     config = replace(CONFIG, network=network, policer_share=np.ones((2, 3)))
     adapter = DriverAdapter(driver, Mock(), Mock(), Mock())
     adapter.set_failed_links([2])
-    assert adapter.get_measurements(config, 0.0).capacity_gbps.tolist() == [400, 0, 70]
+    measurements = adapter.get_measurements(config, 0.0)
+    assert measurements.capacity_gbps.tolist() == [400, 0, 70]
+    assert np.isnan(measurements.slice_load_gbps).all()
 
 
 @run_in_event_loop

@@ -71,6 +71,13 @@ async def test_deliveries_are_unknown_unless_the_driver_reports_some(
 
 
 @run_in_event_loop
+async def test_no_deliveries_are_a_measurement_if_the_driver_says_so(tmp_path, monkeypatch):
+    monkeypatch.setattr(DataPlane, "measures_deliveries", True)
+    _, reply, _ = await observe_router(tmp_path, monkeypatch, lambda state: state)
+    assert reply.delivered_gbps == 0
+
+
+@run_in_event_loop
 async def test_an_unreadable_device_keeps_the_metrics_of_the_lease(tmp_path, monkeypatch):
     def raise_timeout(_):
         raise TimeoutError

@@ -2,10 +2,13 @@
 
 import asyncio
 import math
+import time
 from collections import defaultdict
 from dataclasses import replace
+from unittest.mock import Mock
 
 import grpc
+import numpy as np
 import pytest
 
 from geltrun.controller.service import serve_controller
@@ -118,3 +121,22 @@ async def test_a_poll_without_an_input_or_a_deadline_does_not_advance_the_core(
         await cluster.wait_for_state(
             "router-0", lambda _: any("poll poll" in each for each in calls.values())
         )
+
+
+@run_in_event_loop
+async def test_a_link_without_a_signal_can_be_removed(tmp_path):
+    """A driver reports it until its next state, and it is damped after its third failure."""
+    context = LoopbackCluster(tmp_path, [])._build_context("router-2")
+    runtime = RouterService(context, math.inf, DataPlane)._runtime
+    synchronizer, offered_gbps = runtime._synchronizer, np.zeros(4)
+    for failed_links in [[], [3]] * 4:
+        runtime.set_conditions(offered_gbps, failed_links)
+    assert 3 in synchronizer.down_links
+    synchronizer.set_topology(build_topology([(0, 1, 100, 1), (1, 3, 100, 1), (0, 2, 100, 1)]))
+    assert 3 not in synchronizer.blocked_links
+    runtime._follow_bundles()
+    runtime._core, runtime._publish_changes = Mock(), Mock()  # The core lacks that topology.
+    runtime._core.set_down_links = lambda links, _: synchronizer.set_failed_links(links)
+    runtime.set_conditions(offered_gbps, [3])
+    synchronizer.advance(time.time())
+    assert 3 not in synchronizer.blocked_links

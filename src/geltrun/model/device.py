@@ -93,19 +93,20 @@ def build_idle_measurements(
 ) -> Measurements:
     """Return those of a device without traffic. A driver replaces the fields that it measures.
 
-    Without ``blocked_links`` the capacities are NaN, so that no migration outdates them.
+    Without ``blocked_links`` the capacities and the loads are NaN, which means not measured.
     """
     topology = config.network.topology
     outgoing_arc = topology.find_outgoing_arcs(config.site)
-    capacity_gbps = np.full(len(outgoing_arc), np.nan)
+    capacity_gbps, load_gbps = np.full(len(outgoing_arc), np.nan), np.nan
     if blocked_links is not None:
         capacity_gbps = topology.compute_arc_capacity(blocked_links)[outgoing_arc]
+        load_gbps = 0.0
     return Measurements(
         offered_gbps=np.zeros(topology.site_count),
         offered_byte_count=np.zeros(topology.site_count, np.uint64),
         admitted_byte_count=np.zeros(topology.site_count, np.uint64),
         capacity_gbps=capacity_gbps,
-        slice_load_gbps=np.zeros_like(config.policer_share),
+        slice_load_gbps=np.full_like(config.policer_share, load_gbps),
         policer_drop_gbps=np.zeros_like(config.policer_share),
         sent_byte_count=np.zeros(len(outgoing_arc), np.uint64),
         dropped_byte_count=np.zeros(len(outgoing_arc), np.uint64),

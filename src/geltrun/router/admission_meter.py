@@ -43,7 +43,7 @@ class AssumedAdmissions:
         step = (offered - previous) * ((offered > previous) & (previous > 0))
         admitted = admitted + np.rint(step * np.nan_to_num(fraction)).astype(np.uint64)
         self._byte_count = np.array([offered, admitted])
-        return admitted
+        return np.asarray(admitted)
 
 
 class AdmissionMeter:

@@ -50,6 +50,7 @@ class DriverAdapter:
         self._meter = CounterMeter(driver.context.settings.share_reading_interval_s)
         self._cached_meter = CachedCounterMeter(driver.context.settings.gnmi_cache_s)
         self._has_reading = False
+        self._has_rates = False  # ``_offered_gbps`` is a measurement
         self._offered_gbps: FloatArray = np.zeros(driver.config.network.topology.site_count)
         self._failed_links: Collection[int] | None = None
 
@@ -59,7 +60,7 @@ class DriverAdapter:
             tasks.create_task(self._run_driver())
 
     def set_conditions(self, offered_gbps: FloatArray, failed_links: Collection[int]) -> None:
-        self._offered_gbps = offered_gbps
+        self._offered_gbps, self._has_rates = offered_gbps, True
         self._record_report(meters_rates=True)
         self.set_failed_links(failed_links)
 
@@ -78,6 +79,7 @@ class DriverAdapter:
 
     def receive_counters(self, offered_byte_count: IntArray, counted_at_s: float) -> None:
         self._record_report(meters_rates=False)
+        self._has_rates |= not offered_byte_count.any()
         counters = offered_byte_count, counted_at_s
         cached_gbps = self._cached_meter.measure_rates(*counters)
         if (reading_gbps := self._meter.measure_rates(*counters)) is not None:
@@ -92,6 +94,7 @@ class DriverAdapter:
         is_comparable = self._offered_gbps.shape == rate_gbps.shape
         last_gbps = self._offered_gbps if is_comparable else 0.0
         self._offered_gbps = np.where(np.isnan(rate_gbps), last_gbps, rate_gbps)
+        self._has_rates = bool(self._offered_gbps.any() or not np.isnan(rate_gbps).all())
         if self._failed_links is not None:
             self._listener.set_conditions(self._offered_gbps, self._failed_links)
 
@@ -99,7 +102,7 @@ class DriverAdapter:
         """The device can be a migration step behind ``config``, whose shapes the result has.
 
         A driver may leave the idle values in place of the offered rates and the capacities. Its
-        counters and its failed links then supply them.
+        counters and its failed links then supply them. The rates are NaN until they are known.
         """
         if self._report_error:
             raise ConnectionError(self._report_error)
@@ -109,8 +112,13 @@ class DriverAdapter:
         measurements = self._driver.get_measurements(now_s)
         measurements = _match_classes(measurements)
         has_same_classes = self._offered_gbps.ndim == measurements.offered_byte_count.ndim
-        if has_same_classes and not measurements.offered_gbps.any():
-            measurements = replace(measurements, offered_gbps=self._offered_gbps)
+        if not measurements.offered_gbps.any():
+            if not self._has_rates:
+                measurements = replace(
+                    measurements, offered_gbps=np.nan * measurements.offered_gbps
+                )
+            elif has_same_classes:
+                measurements = replace(measurements, offered_gbps=self._offered_gbps)
         link_count = config.network.topology.link_count
         failed_links = [link for link in self._failed_links or () if link < link_count]
         idle = build_idle_measurements(config, failed_links)
@@ -123,6 +131,8 @@ class DriverAdapter:
             resized["capacity_gbps"] = idle.capacity_gbps
         elif failed_links:
             resized["capacity_gbps"] = np.minimum(resized["capacity_gbps"], idle.capacity_gbps)
+        if np.isnan(measurements.slice_load_gbps).all():
+            resized["slice_load_gbps"] = np.full_like(idle.slice_load_gbps, np.nan)
         return replace(measurements, **resized)  # type: ignore[arg-type]  # all are arrays
 
     def _record_report(self, meters_rates: bool) -> None:

@@ -19,11 +19,12 @@ from geltrun.model.events import (
 )
 from geltrun.model.messages import RouterState
 from geltrun.model.settings import SAMPLE_INTERVAL_S
+from geltrun.router.state_reader import check_offered_rates
 
 # A bundle may be overloaded for one second after a member fails, which a driver may report late.
 # So each poll looks for a failure, and all polls of the second after one are logged.
 POLL_INTERVAL_S = 0.05
-FIRST_POLL_COUNT = 10
+FIRST_POLL_COUNT = 20
 MAX_KNOWN_LAG_S = 1.0  # of the device behind the logged policies
 
 logger = logging.getLogger(__name__)
@@ -65,7 +66,12 @@ async def log_driver_readings(get_state: Callable[[], RouterState], log: EventSi
         if loads != logged_loads:
             log(LinkLoadChanged(state.time_s, *arrays, state.delivered_gbps))
         logged_rates, logged_loads = rates, loads
-        if not has_warned and (has_warned := not all(np.isfinite(a).all() for a in arrays)):
+        has_loads = not np.isnan(state.slice_load_gbps).all()  # A driver need not measure them.
+        if (
+            has_loads
+            and not has_warned
+            and (has_warned := not all(np.isfinite(a).all() for a in arrays))
+        ):
             logger.warning("the data plane's link readings are not all finite; verify omits those")
 
 
@@ -99,7 +105,7 @@ async def _wait_for_first_state(
     """A driver has no measurements until it has polled its device, which is no error."""
     for _ in range(FIRST_POLL_COUNT):
         with suppress(Exception):
-            get_state()
+            check_offered_rates(get_state())
             return
         status.record_state(None)
         await asyncio.sleep(POLL_INTERVAL_S)
@@ -112,7 +118,7 @@ async def _wait_for_state(
     has_failed = False
     while True:
         try:
-            status.record_state(state := _check_offered_rates(get_state()))
+            status.record_state(state := check_offered_rates(get_state()))
         except Exception:
             status.record_state(None)
             if not has_failed:
@@ -121,9 +127,3 @@ async def _wait_for_state(
             await asyncio.sleep(SAMPLE_INTERVAL_S)
         else:
             return state
-
-
-def _check_offered_rates(state: RouterState) -> RouterState:
-    if len(invalid_gbps := state.offered_gbps[~np.isfinite(state.offered_gbps)]):
-        raise ValueError(f"offered_gbps contains {invalid_gbps[0]}; expected finite rates")
-    return state

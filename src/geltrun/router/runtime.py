@@ -18,7 +18,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.events import NeighbourLost, QuarantineChanged, TimerDelayed
 from geltrun.model.flows import TrafficReading
 from geltrun.model.intent import IntentWrite, OperationalState
-from geltrun.model.link_state import select_changed_entries
+from geltrun.model.link_state import select_changed_entries, select_own_links
 from geltrun.model.messages import (
     Advertisement,
     Generation,
@@ -201,7 +201,10 @@ class RouterRuntime:
     def set_conditions(self, offered_gbps: FloatArray, failed_links: Collection[int]) -> None:
         now_s = self._read_clock()
         self._core.set_offered(offered_gbps, now_s)
-        self._signalless_links = frozenset(failed_links)
+        # A driver learns of a link's removal only with its next state.
+        self._signalless_links = frozenset(
+            select_own_links(self.topology, self.config.router, failed_links)
+        )
         for adjacency in self.adjacencies.values():
             adjacency.set_signal(not adjacency.links.issubset(failed_links))
         self._update_own_links(now_s)

@@ -62,7 +62,7 @@ from geltrun.router.liveness import HELLO_INTERVAL_S, compute_local_hello_interv
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.runtime import RouterRuntime
 from geltrun.router.sequencer import QueueFullError
-from geltrun.router.state_reader import StateReader
+from geltrun.router.state_reader import StateReader, check_offered_rates
 from geltrun.storage.marker_files import find_birth_time
 from geltrun.storage.selection import DeploymentCatalog, list_mirrors
 from geltrun.storage.store import BOOT_ID_PATH, SqliteStore
@@ -107,7 +107,10 @@ class RouterService:
             context.solver_server_path,
         )
         self._states = StateReader(
-            self._runtime.get_state, self._runtime.get_control_state, self._data_plane.is_emulated
+            self._runtime.get_state,
+            self._runtime.get_control_state,
+            self._data_plane.is_emulated,
+            self._data_plane.measures_deliveries,
         )
         context.event_log.append(_describe_store(store))
         self._shares.receive_message = self._runtime.receive_share_message
@@ -180,8 +183,10 @@ class RouterService:
         with suppress(TimeoutError):
             async with asyncio.timeout_at(self._hold_state_until_s):
                 await self._runtime.is_synchronized.wait()
-        states = self._states
-        state = states.read_available_state() if request.allows_unmeasured else states.read_state()
+        if request.allows_unmeasured:
+            state = self._states.read_available_state(needs_rates=True)
+        else:
+            state = check_offered_rates(self._states.read_state())
         return encode_state(replace(state, expired_routing=self._runtime.find_expired_routing()))
 
     async def GetTime(self, _: object, call: Call) -> control_pb2.RouterTime:

@@ -21,10 +21,11 @@ class StateReader:
         get_state: Callable[[], RouterState],
         get_control_state: Callable[[], RouterState],
         is_emulated: bool,
+        measures_deliveries: bool = False,
     ) -> None:
         self._get_state = get_state
         self._get_control_state = get_control_state
-        self._measures_deliveries = is_emulated
+        self._measures_deliveries = is_emulated or measures_deliveries
         # The emulator admits exactly what its policies permit.
         self._admissions = None if is_emulated else AdmissionMeter()
         self._assumed_admissions = AssumedAdmissions()
@@ -64,12 +65,19 @@ class StateReader:
             )
         return state
 
-    def read_available_state(self) -> RouterState:
+    def read_available_state(self, needs_rates: bool = False) -> RouterState:
         """As ``read_state``. While that fails, return the control state with the error."""
         try:
-            return self.read_state()
+            return check_offered_rates(self.read_state()) if needs_rates else self.read_state()
         except Exception as error:  # noqa: BLE001 (log_driver_readings reports it)
             return replace(self._get_control_state(), data_plane_error=repr(error))
+
+
+def check_offered_rates(state: RouterState) -> RouterState:
+    """Raise ``ValueError`` if they are unknown. The counters are valid nevertheless."""
+    if len(invalid_gbps := state.offered_gbps[~np.isfinite(state.offered_gbps)]):
+        raise ValueError(f"the offered rates are unknown: offered_gbps contains {invalid_gbps[0]}")
+    return state
 
 
 def _mask_invalid_rates(rate_gbps: FloatArray) -> FloatArray:

@@ -177,6 +177,7 @@ class Synchronizer:
         self._adjacencies = {
             each: self._adjacencies.get(each, AdjacencyState.DOWN) for each in self.bundles
         }
+        self.down_links = frozenset(select_own_links(topology, self._router, self.down_links))
         self.set_failed_links(select_own_links(topology, self._router, self._failed_links))
 
     def set_failed_links(self, links: Collection[int]) -> None:
@@ -341,7 +342,7 @@ class Synchronizer:
         )
         self._hold_down.advance(now_s)
         delayed_links = self._settling_links.union(
-            self._heal_delay.delayed_links, self._select_held_links()
+            self._heal_delay.delayed_links, self._select_held_links(), self.damper.suppressed_links
         )
         withheld_links, unverified_links = find_unverified_links(
             self.database.topology,
@@ -350,7 +351,6 @@ class Synchronizer:
         )
         down_links = self._failed_links.union(
             select_own_links(self.database.topology, self._router, delayed_links),
-            self.damper.suppressed_links,
             self._collect_links(AdjacencyState.DOWN),
             withheld_links,
         )

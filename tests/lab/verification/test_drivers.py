@@ -17,6 +17,7 @@ from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.topology import Routers
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.log_segments import Retention
+from tests.lab.evaluation.test_report import LATER_ID, write_extended_deployment
 from tests.lab.verification.test_history import (
     build_run,
     list_periods,
@@ -188,3 +189,16 @@ def test_the_report_counts_a_drivers_traffic_once_after_a_failure(tmp_path, stop
     if stopped_routers != [4]:
         run.events["replayer-0"].append(events.IngressChanged(50, 51, (0, 4), (False, False)))
     assert run.compute_report(has_baselines=False).cycles[1].offered_gbps == approx(30 + 20)
+
+
+def test_a_driver_counts_at_a_site_that_a_migration_has_added(tmp_path):
+    run = RecordedRun(tmp_path, [[20, 20]], is_simulated=False)
+    for site in range(4):
+        run.log_router(site, events.MigrationStepApplied(0, LATER_ID))
+    run.log_router(4, events.RouterStarted(-1, True, 0, ""))
+    run.log_router(4, events.DriverStarted(-1))
+    log_offered_rate(run, 4, -1, 7)
+    run.write_directory()
+    write_extended_deployment(run)
+    [cycle] = report.evaluate_run(run.directory, write_trace=False).cycles
+    assert cycle.offered_gbps == approx(47)

@@ -120,7 +120,7 @@ def apply_driver_traffic(
     traffic = pairs.build_series(
         rate_gbps, scenario.traffic.start_time_s, scenario.traffic.interval_s
     )
-    return replace(scenario, traffic=traffic)
+    return replace(scenario, topology=topology, traffic=traffic)  # with any added site
 
 
 def _read_rates(
