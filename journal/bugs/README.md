@@ -11,6 +11,13 @@
 - [An added router reopened a drained site](added-router-reopens-drained-site.md)
 - [An added site made a harmless recabling fail its check](added-site-refuses-harmless-recabling.md)
 - [All paths of a pair ended at one router](backups-end-at-one-router.md)
+- [An empty switch reported no traffic, and so no loss](empty-switch-reports-no-traffic.md)
+- [The guide's driver raised the alert for rate limits](example-driver-fires-rate-limit-alert.md)
+- [The guide's driver kept its first capacities, and showed idle links](example-driver-keeps-old-capacities.md)
+- [Counters by class made the guide's driver unreadable](example-driver-with-classes-is-unreachable.md)
+- [A device with expired policies was shown as admitting traffic](expired-device-is-shown-as-admitting.md)
+- [A hung switch attracted traffic for 7.6 s](hung-switch-attracts-transit.md)
+- [Removing a link without a signal ended both of its agents](rollback-of-failed-circuit-crashes-routers.md)
 - [Routers that swapped all arcs admitted nothing between two plans](swap-stops-routers.md)
 - [A slice with an added site lent nothing](added-site-stops-lending.md)
 - [A bundle between two added sites used one member](added-sites-use-one-bundle-member.md)
@@ -633,9 +640,11 @@
 - [A new leader planned a site's uneven traffic as if it were even](uneven-ingress-is-planned-evenly.md)
 - [Four unexplained reports of an audit](unexplained-audit-reports.md)
 - [A call without a peer address logged a traceback](unknown-peer-raises.md)
+- [An unknown rate counted as no traffic](unknown-rate-disables-loss-check.md)
 - [Going back took an unreachable router as stopped](unreachable-added-router-counts-as-stopped.md)
 - [The policer's counter grew while the device was unreadable](unreadable-device-invents-policer-drops.md)
 - [An unreadable device stopped all of gNMI](unreadable-device-stops-gnmi.md)
+- [A drain hung while no device could be read](unreadable-devices-hang-drain.md)
 - [`status` listed a router with an unreadable device as unreachable](unreadable-driver-shown-as-unreachable.md)
 - [An unreadable device silenced the lease's alerts](unreadable-driver-silences-lease-alerts.md)
 - [An unreadable driver was verified on its last reading](unreadable-driver-verified-as-held.md)
@@ -656,6 +665,7 @@
 - [Upgrades omitted a failed bundle](upgrades-omit-failed-bundle.md)
 - [`--upgrades` omits a link that is not full](upgrades-omit-narrow-link.md)
 - [Upgrades omits overloaded link](upgrades-omits-overloaded-link.md)
+- [`verify` failed once a site with a driver was added](verify-crashes-after-site-is-added-to-drivers.md)
 - [`verify` said "held" for what it had excused](verify-excuses-too-much.md)
 - [`verify` said "violated" after correct restarts](verify-false-alarms-after-restarts.md)
 - [`verify` did not compare a router's weights with its plan](verify-ignores-weights.md)
