@@ -6,19 +6,20 @@ import logging
 import sys
 import traceback
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
+from checking.sequences.convergence import check_convergence
 from checking.sequences.generator import SEEDS_PER_NETWORK
 from checking.sequences.sequence import Findings, Violation, run_sequence
 
 
-def run_seed(seed: int, forces_refusals: bool = True) -> Findings:
+def run_seed(check_seed: Callable[[int], Findings], seed: int) -> Findings:
     logging.disable(logging.WARNING)
     gc.disable()  # One collection per seed saves a third of the time.
     try:
-        return run_sequence(seed, forces_refusals=forces_refusals)
+        return check_seed(seed)
     except Exception:  # noqa: BLE001 (it counts as a violation)
         return Findings(violations=[Violation(seed, -1, "exception", traceback.format_exc(-3))])
     finally:
@@ -34,11 +35,15 @@ def main(argv: Sequence[str] | None = None) -> int:
     parser.add_argument(
         "--skip-refusals", action="store_true", help="do not force refused commands"
     )
+    parser.add_argument(
+        "--convergence", action="store_true", help="compare the final state with a fresh cluster"
+    )
     arguments = parser.parse_args(argv)
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     counts = Counter[str]()
     gc.freeze()
-    run = partial(run_seed, forces_refusals=not arguments.skip_refusals)
+    check_commands = partial(run_sequence, forces_refusals=not arguments.skip_refusals)
+    run = partial(run_seed, check_convergence if arguments.convergence else check_commands)
     with ProcessPoolExecutor(arguments.workers) as executor:
         for findings in executor.map(run, seeds, chunksize=SEEDS_PER_NETWORK):
             counts.update(findings.counts)

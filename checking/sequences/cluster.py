@@ -39,6 +39,7 @@ from geltrun.protocols.rpc.operations_messages import decode_intent_write, encod
 from geltrun.storage.deployment import read_deployment, write_deployment
 from geltrun.storage.run_directory import RunDirectory, RunManifest, write_json
 from geltrun.storage.selection import DeploymentCatalog
+from geltrun.te.shares.jobs import BidJob, BidResult
 
 CALL_DELAY_S = 0.01
 RETRY_DELAY_S = 0.5  # The real delay would spend a third of the CPU time on polling.
@@ -80,6 +81,9 @@ class CommandedCluster(SimulatedCluster):
         entries = {str(node): InventoryEntry("127.0.0.1", 0, str(node)) for node in self.machines}
         write_json(Inventory(entries), directory.inventory_path)
         self._generator = random.Random(scenario.seed)
+        self.failed_solver_slices: set[int] = set()
+        if shares := self.share_network:
+            shares.run_bid_job = partial(self._run_bid_job, shares.run_bid_job)
         self.start_nodes()
         self._follow_routers()
 
@@ -135,6 +139,12 @@ class CommandedCluster(SimulatedCluster):
             ungranted_arc_count=core.shares.ungranted_arc_count,
             expired_routing=core.find_expired_routing(),
         )
+
+    def _run_bid_job(
+        self, run_job: Callable[[int, BidJob], BidResult | None], router: int, job: BidJob
+    ) -> BidResult | None:
+        has_failed = self.deployment.network.router_slice[router] in self.failed_solver_slices
+        return None if has_failed else run_job(router, job)
 
     def _follow_routers(self) -> None:
         """Restart a controller on its routers' deployment, as its service does."""

@@ -61,6 +61,7 @@ FAULT_ENDS = {
     "controller": "start_controller",
     "disk": "free_disk",
     "shares": "unblock_shares",
+    "solver": "repair_solver",
 }
 
 Result = TypeVar("Result")
@@ -337,5 +338,8 @@ class Sequence:
                 return SETTLING_S + lease_s * is_active
             case "shares" if cluster.share_network:
                 cluster.share_network.slice_faults[target] ^= {FaultKind.SHARE_OUTAGE}
+                return SHARE_EXPIRY_S
+            case "solver":
+                cluster.failed_solver_slices ^= {target}
                 return SHARE_EXPIRY_S
         return SETTLING_S

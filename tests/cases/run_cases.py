@@ -23,6 +23,7 @@ PROCESS_NAMESPACE += ['mount --mkdir -t tmpfs tmpfs /run/netns || exit 2; "$@"; 
 NETWORK_NAMESPACE = ["unshare", "--net", "sh", "-c", 'ip link set lo up || exit 2; exec "$@"', "-"]
 # A case needs most CPU time while its nodes start, so cases on shared cores start at intervals.
 START_CPU_S = 12.0
+LOG_TAIL_LENGTH = 1500  # characters
 INSTALLING_CASES = {"lifecycle/declared-minimum-numba-fails"}  # These need the package index.
 
 
@@ -102,8 +103,8 @@ def run_script(command: list, log_path: Path, timeout_s: float) -> tuple[str, fl
 
 def run_case(
     script: Path, variant: str, core_pool: CorePool, arguments: argparse.Namespace
-) -> tuple[str, bool]:
-    """Return the verdict of `script`, and whether it is the expected one."""
+) -> tuple[str, Path | None]:
+    """Return the verdict of `script`, and its log's path if that is not the expected one."""
     name = get_case_name(script)
     dedicated_count, expected_verdicts = count_dedicated_cores(script), {"right"}
     if entry := None if arguments.control else OPEN_CASES.get(name):
@@ -125,7 +126,7 @@ def run_case(
     name = " ".join([name, *options])
     times = f"{time.monotonic() - start_s:.0f} s\t{cpu_s:.0f} CPU s"
     print(f"{label}\t{name}\t{times}\t{last_line[:300]}", flush=True)
-    return verdict, is_expected
+    return verdict, None if is_expected else log_path
 
 
 def list_scripts(arguments: argparse.Namespace) -> list[Path]:
@@ -175,7 +176,11 @@ def main() -> None:
         results = list(executor.map(lambda run: run_case(*run, core_pool, arguments), runs))
     counts = Counter(verdict for verdict, _ in results)
     print(", ".join(f"{count} {verdict}" for verdict, count in sorted(counts.items())))
-    sys.exit(not results or not all(is_expected for _, is_expected in results))
+    unexpected_logs = [log_path for _, log_path in results if log_path]
+    for log_path in unexpected_logs:
+        print(f"\nUNEXPECTED RESULT in {log_path}, which ends with:")
+        print(log_path.read_text(errors="replace")[-LOG_TAIL_LENGTH:])
+    sys.exit(bool(unexpected_logs))
 
 
 if __name__ == "__main__":
