@@ -93,9 +93,11 @@ class Controller:
         self._result_expires_at_s = -math.inf
         self._unwritable_routers: set[int] = set()
         self._idle_routers: set[int] = set()  # their last status has ``has_idle_plan``
+        self._started_routers: set[int] = set()  # since the last job
         self._status_deadline_s = now_s + FIRST_STATUS_TIMEOUT_S
         self._awaited_routers: set[int] = set()
         self._excluded_routers: frozenset[int] = frozenset()  # from the next job
+        self._absent_routers: frozenset[int] = frozenset()  # disconnected, in the estimate
         self._deployment_ids: dict[int, str] = {}  # by router
         self._batch_at_s, self._timer_at_s = now_s, math.inf
 
@@ -227,6 +229,8 @@ class Controller:
         # A successor's generation would start a campaign, and an earlier start's may be forgotten.
         if session.status and session.status.boot_nonce == status.boot_nonce:
             self._election.record_generation(status)
+        elif session.status or status.kind is ForwardingKind.EMPTY:
+            self._started_routers.add(status.router)
         if self.is_standby or (session.status and status.election_id > self._election.election_id):
             self._election.inspect_status(status, now_s)
         elif session.inspect_status(status, now_s):
@@ -246,6 +250,7 @@ class Controller:
         rollout = None if self._restoration.is_restored else self._rollout
         job = self._scheduler.start_job(self._compute_available_share, now_s, rollout)
         if job:
+            self._started_routers.clear()
             self._log_estimate(job.estimate, now_s)
             if self._election.end_revocation_delay():  # The job counts on the revocation.
                 self._timer_at_s = now_s
@@ -453,9 +458,9 @@ class Controller:
         database, self._has_new_link_state = self._link_state.database, False
         ends = self._link_state.find_silent_ends()
         self._scheduler.set_unconfirmed_links(self._link_state.select_unconfirmed_links(ends))
+        self._monitor.set_down_links(database.link_state.down_links, now_s, set(ends.values()))
         self._move_ingress_traffic(database.link_state, now_s)
         self._scheduler.set_link_state(database.routing_state, now_s)
-        self._monitor.set_down_links(database.link_state.down_links, now_s, set(ends.values()))
         self._timer_at_s = now_s
 
     def _move_ingress_traffic(self, link_state: LinkState, now_s: float) -> None:
@@ -463,15 +468,18 @@ class Controller:
         if not topology.has_routers:
             return
         is_in_service = link_state.find_routers_in_service(topology)
+        # Nobody advertises the link between two failed routers as down.
+        self._absent_routers = self._monitor.disconnected_routers
+        is_in_service[list(self._absent_routers)] = False
         time_s = self._settings.to_scenario_seconds(now_s)
         if self._estimator.set_routers_in_service(is_in_service, time_s) and cycle >= 0:
             self._scheduler.set_moved_estimate(self._estimator.compute_estimate(cycle))
 
     def _anticipate_returns(self, now_s: float) -> None:
-        """A router with an idle plan has no traffic to measure, but the next plan attracts it."""
+        """An idle or starting router has no traffic to measure, but the next plan attracts it."""
         if now_s < self._scheduler.get_start_time(now_s):
             return
-        routers = self._idle_routers - self._excluded_routers
+        routers = (self._idle_routers | self._started_routers) - self._excluded_routers
         time_s, cycle = self._settings.to_scenario_seconds(now_s), self._estimated_cycle
         if routers and self._estimator.anticipate_returns(routers, time_s):
             self._scheduler.set_moved_estimate(self._estimator.compute_estimate(cycle))
@@ -576,6 +584,8 @@ class Controller:
 
     def _update_unresponsive_routers(self, now_s: float) -> None:
         sessions, disconnected = self._sessions.items(), self._monitor.disconnected_routers
+        if disconnected != self._absent_routers:
+            self._move_ingress_traffic(self._link_state.database.link_state, now_s)
         routers = disconnected | {router for router, each in sessions if each.is_unresponsive}
         self._awaited_routers = {router for router, each in sessions if each.request} - routers
         # Without a quorum no plan is sent, so the useful one is for when the routers return.
