@@ -15,9 +15,10 @@ from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.node.inventory import Inventory, InventoryEntry
 from geltrun.ops.history.clock_steps import correct_times, find_clock_corrections
-from geltrun.ops.history.node_logs import NodeLog
+from geltrun.ops.history.node_logs import NodeLog, NodeLogs
 from geltrun.ops.history.numbering import find_largest_network
 from geltrun.ops.history.reading import has_stopped
+from geltrun.ops.history.signal_losses import list_all_signal_losses
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster
 from geltrun.storage.deployment import write_deployment
@@ -442,6 +443,23 @@ def test_a_restarted_router_loads_no_link_until_it_has_one(run, restored_at_s, e
     run.change_table(1, 61, build_table(5, (1, 2, 3)))
     run.log_router(2, events.LinkStatusChanged(restored_at_s, 1, is_up=True))
     assert run.compute_report(has_baselines=False).promises["overload"].status == expected_status
+
+
+@pytest.mark.parametrize("delay_s", [0.0, 1e-4])
+def test_a_link_that_a_timeout_takes_down_fails_when_the_neighbour_was_last_heard(delay_s):
+    log = NodeLog(
+        [
+            events.NeighbourLost(13, 1, heard_at_s=10),
+            events.LinkStatusChanged(13 + delay_s, 1, is_up=False),
+            events.LinkStatusChanged(20, 1, is_up=True),
+            events.LinkStatusChanged(30, 1, is_up=False),
+            events.NeighbourLost(32, 1, heard_at_s=29),
+            events.LinkStatusChanged(40, 1, is_up=True),
+            events.LinkStatusChanged(50, 1, is_up=False),
+        ]
+    )
+    losses = list_all_signal_losses(TOPOLOGY, NodeLogs({"router-2": log}))[2]
+    assert losses == {1: [(10, 20), (30, 40), (50, math.inf)]}
 
 
 @pytest.mark.parametrize("depths", [(3, 9), (9, 3)])

@@ -14,10 +14,14 @@ from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.shares import ShareMode
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
+from geltrun.ops.history.faults import FaultInterval
+from geltrun.ops.history.migrations import find_group_changes
+from geltrun.ops.history.node_logs import NodeLog, NodeLogs
 from geltrun.ops.inspection.link_history import read_link_history
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.search import find_matches
 from geltrun.ops.inspection.snapshot import Cluster
+from geltrun.ops.inspection.timeline import _list_group_failures
 from geltrun.storage.selection import DeploymentCatalog
 from tests.bottleneck_network import write_bottleneck_scenario
 from tests.commands import read_view, run_command
@@ -337,6 +341,17 @@ def test_events_lists_the_commands_before_cycle_0(tmp_path, capsys):
     rows = [(each["kind"], each["start_cycle"], each["reason"]) for each in entries]
     assert rows == [("command", -0.04, "CHG-1"), ("freeze", -0.04, "CHG-1")]
     assert read_view(capsys, "events", tmp_path, "--cycle", 0)["events"] == []
+
+
+def test_a_failed_group_has_the_members_of_the_deployment_of_that_time(tmp_path):
+    run = RecordedRun(tmp_path, [[20, 20]] * 4)
+    faults = [FaultInterval(FaultKind.LINK_DOWN, 3, s, s + 10, "inferred") for s in (20, 120)]
+    history = replace(build_history(run), faults=faults)
+    topologies = {name: replace(TOPOLOGY, risk_groups={name: (3,)}) for name in ("old", "new")}
+    logs = NodeLogs({"router-0": NodeLog([events.MigrationStepApplied(100, "new")])})
+    history = replace(history, group_changes=find_group_changes(topologies, logs))
+    failures = [(each.start_s, each.end_s, each.group) for each in _list_group_failures(history)]
+    assert sorted(failures) == [(20, 30, "old"), (120, 130, "new")]
 
 
 def test_a_neighbour_that_detects_a_pause_first_shows_no_link_failure(tmp_path):

@@ -147,3 +147,16 @@ def test_evaluation_follows_the_capacity_of_a_resized_link():
         apply_capacity_changes(merged, changes, time_s).link_capacity_gbps.tolist()
         for time_s in (0.0, 1.0, 2.0, 3.0)
     ] == [[100, 100], [400, 100], [400, 100], [400, 10]]
+
+
+def test_evaluation_follows_the_latency_of_a_rerouted_link():
+    old = build_topology([(0, 1, 100, 2), (1, 2, 100, 9)])
+    topologies = {"old": old, "new": replace(old, link_latency_ms=np.array([30.0, 4.0]))}
+    steps = [(1.0, "old", "new"), (3.0, "new")]
+    logs = NodeLogs({"router-1": NodeLog([MigrationStepApplied(*step) for step in steps])})
+    merged = merge_topologies(*topologies.values())
+    changes = find_capacity_changes(topologies, merged, logs)
+    assert [
+        apply_capacity_changes(merged, changes, time_s).link_latency_ms.tolist()
+        for time_s in (0.0, 1.0, 3.0)
+    ] == [[2, 9], [2, 4], [30, 4]]

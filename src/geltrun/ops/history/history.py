@@ -44,9 +44,11 @@ from geltrun.ops.history.interruptions import (
 )
 from geltrun.ops.history.migrations import (
     CapacityChange,
+    GroupChange,
     exclude_absences,
     find_absences,
     find_capacity_changes,
+    find_group_changes,
     find_replaced_periods,
 )
 from geltrun.ops.history.node_logs import (
@@ -87,6 +89,7 @@ class History:
     replaced_periods: Mapping[int, list[LogGap]] = field(default_factory=dict)
     offset_times_s: Sequence[int] = ()  # ascending; a record then shows that two clocks differed
     policies: PolicyTimeline = field(default_factory=PolicyTimeline)
+    group_changes: Sequence[GroupChange] = ()
 
     @classmethod
     def from_logs(
@@ -163,6 +166,7 @@ class History:
             replaced_periods=replaced,
             offset_times_s=sorted(offset_times_s),
             policies=policies,
+            group_changes=find_group_changes(topologies, logs),
         )
 
     def find_failure_skew(self, time_s: float) -> float:

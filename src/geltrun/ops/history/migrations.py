@@ -2,7 +2,8 @@
 
 Indexes are those of ``numbering``, and so mean the same in every deployment. A link or router is
 absent, which has the effect of a fault, while no router's active deployment has it. A
-resized link has the higher of its two capacities from the prepare step until the finish step.
+resized link has the higher of its two capacities from the prepare step until the finish step, and
+likewise the lower of two latencies.
 """
 
 import itertools
@@ -31,6 +32,12 @@ class CapacityChange(NamedTuple):
     since_s: float
     link: int
     capacity_gbps: FloatArray  # [direction]
+    latency_ms: float | None = None  # None if it is unchanged
+
+
+class GroupChange(NamedTuple):
+    since_s: float
+    group_links: Mapping[str, tuple[int, ...]]  # by shared-risk group
 
 
 def find_capacity_changes(
@@ -46,7 +53,14 @@ def find_capacity_changes(
         active = topologies[active_id]
         return merge_topologies(active, topologies.get(other_id, active)).compute_link_capacity()
 
+    @cache
+    def compute_latency(active_id: str, other_id: str) -> FloatArray:
+        loaded = topologies[active_id], topologies.get(other_id, topologies[active_id])
+        small, large = sorted((each.link_latency_ms for each in loaded), key=len)
+        return np.append(np.minimum(small, large[: len(small)]), large[len(small) :])
+
     capacity_gbps, changes = merged.compute_link_capacity(), []
+    latency_ms = merged.link_latency_ms.copy()
     first_step = MigrationStepApplied(-math.inf, next(iter(topologies)))
     steps = [
         (step, router)
@@ -56,14 +70,16 @@ def find_capacity_changes(
     for step, router in sorted(steps, key=lambda each: each[0].time_s):
         loaded_gbps = compute_capacity(step.deployment_id, step.other_id)
         is_changed = (loaded_gbps != capacity_gbps[: len(loaded_gbps)]).any(axis=1)
+        loaded_ms = compute_latency(step.deployment_id, step.other_id)
+        is_changed |= loaded_ms != latency_ms[: len(loaded_ms)]
         for link in select_own_links(merged, router, np.flatnonzero(is_changed).tolist()):
             # A checkpoint shows only that the step was during the gap before it.
             for gap in logs.get_router_log(router).select_events(LogGap):
                 if gap.time_s == step.time_s:
                     max_gbps = np.maximum(capacity_gbps[link], loaded_gbps[link])
                     changes.append(CapacityChange(gap.since_s, link, max_gbps))
-            capacity_gbps[link] = loaded_gbps[link]
-            changes.append(CapacityChange(step.time_s, link, loaded_gbps[link]))
+            capacity_gbps[link], latency_ms[link] = loaded_gbps[link], loaded_ms[link]
+            changes.append(CapacityChange(step.time_s, link, loaded_gbps[link], loaded_ms[link]))
     return changes
 
 
@@ -72,11 +88,25 @@ def apply_capacity_changes(
 ) -> Topology:
     if not changes:
         return merged
-    capacity_gbps = merged.compute_link_capacity()
+    capacity_gbps, latency_ms = merged.compute_link_capacity(), merged.link_latency_ms.copy()
     for change in changes:
         if change.since_s <= time_s:
             capacity_gbps[change.link] = change.capacity_gbps
-    return merged.replace_capacity(capacity_gbps)
+            if change.latency_ms is not None:
+                latency_ms[change.link] = change.latency_ms
+    return replace(merged, link_latency_ms=latency_ms).replace_capacity(capacity_gbps)
+
+
+def find_group_changes(topologies: Mapping[str, Topology], logs: NodeLogs) -> list[GroupChange]:
+    """Return the groups of the deployment that a router has last made active, by ascending time."""
+    first_topology = next(iter(topologies.values()))
+    steps = (e for log in logs.by_writer.values() for e in log.select_events(MigrationStepApplied))
+    changes = [GroupChange(-math.inf, first_topology.group_links)]
+    for step in sorted(steps, key=lambda each: each.time_s):
+        group_links = topologies.get(step.deployment_id, first_topology).group_links
+        if group_links != changes[-1].group_links:
+            changes.append(GroupChange(step.time_s, group_links))
+    return changes
 
 
 def find_absences(sizes: Mapping[str, tuple[int, int]], logs: NodeLogs) -> Iterator[FaultInterval]:

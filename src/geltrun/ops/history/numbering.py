@@ -219,9 +219,12 @@ def _move_links(topology: Topology, run_topology: Topology, link_index: IntArray
     """Return ``run_topology`` with the links of ``topology`` at ``link_index``, and no others."""
     capacity_gbps = np.zeros((run_topology.link_count, 2))
     capacity_gbps[link_index] = topology.compute_link_capacity()
+    latency_ms = run_topology.link_latency_ms.copy()
+    latency_ms[link_index] = topology.link_latency_ms
     circuit_ids = {int(link_index[link]): name for name, link in topology.circuit_links.items()}
     return replace(
         run_topology,
+        link_latency_ms=latency_ms,
         circuit_ids=circuit_ids or UNSET,
         risk_groups=renumber_members(topology.risk_groups, link_index) or UNSET,
         link_tags=renumber_members(topology.link_tags, link_index) or UNSET,

@@ -35,24 +35,22 @@ def _list_signal_losses(log: NodeLog, topology: Topology, is_backdated: bool) ->
     """
     losses = defaultdict(list)
     lost_at_s: dict[int, float] = {}
-    timeouts = {(each.time_s, each.neighbour): each for each in log.select_events(NeighbourLost)}
+    heard_at_s: dict[int, float] = {}  # by link, from a timeout until the change that it causes
     gap_starts_s = {gap.time_s: gap.since_s for gap in log.select_events(LogGap)}
-
-    def find_failure_time(event: LinkStatusChanged) -> float:
-        for router in topology.link_source[event.link], topology.link_target[event.link]:
-            timeout = timeouts.get((event.time_s, router))
-            if is_backdated and timeout and math.isfinite(timeout.heard_at_s):
-                return timeout.heard_at_s
-        return event.time_s
-
-    for event in [*log.select_events(RouterStarted, LinkStatusChanged), NO_RESTART]:
+    for event in [*log.select_events(RouterStarted, LinkStatusChanged, NeighbourLost), NO_RESTART]:
         if isinstance(event, RouterStarted):
+            heard_at_s.clear()
             for link in list(lost_at_s):
                 losses[link].append((lost_at_s.pop(link), event.time_s))
+        elif isinstance(event, NeighbourLost):
+            if is_backdated and math.isfinite(event.heard_at_s):
+                for link, _ in list_neighbours(topology, event.neighbour):
+                    if link not in lost_at_s:
+                        heard_at_s[link] = event.heard_at_s
         elif not isinstance(event, LinkStatusChanged) or event.link >= topology.link_count:
             continue
         elif not event.is_up:
-            lost_at_s.setdefault(event.link, find_failure_time(event))
+            lost_at_s.setdefault(event.link, heard_at_s.pop(event.link, event.time_s))
         elif event.link in lost_at_s:
             # A checkpoint shows only that the link returned during the gap before it.
             end_s = gap_starts_s.get(event.time_s, event.time_s)

@@ -65,6 +65,7 @@ class _Interval(NamedTuple):
     detail: str = ""
     user: str = ""
     reason: str = ""
+    group: str = ""
 
 
 def list_timeline(
@@ -159,20 +160,24 @@ def _list_group_failures(history: History) -> Iterator[_Interval]:
         if fault.kind is FaultKind.LINK_DOWN:
             periods_s[fault.target].append((fault.start_s, fault.end_s))
     failed_links = {each.target for each in history.faults if each.kind is FaultKind.LINK_DOWN}
-    for index, members in enumerate(topology.group_links.values()):
-        links = set(members) - topology.retired_links
-        if links.isdisjoint(failed_links):
+    changes = history.group_changes
+    for group in sorted({name for each in changes for name in each.group_links}):
+        members = {link for each in changes for link in each.group_links.get(group, ())}
+        if members.isdisjoint(failed_links):
             continue
-        times_s = sorted({time_s for e in links for period in periods_s[e] for time_s in period})
-        start_s = None
-        for time_s in times_s:
-            is_down = all(any(a <= time_s < b for a, b in periods_s[link]) for link in links)
-            if is_down and start_s is None:
-                start_s = time_s
+        times_s = {time_s for link in members for period in periods_s[link] for time_s in period}
+        start_s, detail = None, ""
+        for time_s in sorted(times_s.union(each.since_s for each in changes)):
+            group_links = next(e for e in reversed(changes) if e.since_s <= time_s).group_links
+            links = set(group_links.get(group, ())) - topology.retired_links
+            is_down = bool(links) and all(
+                any(a <= time_s < b for a, b in periods_s[link]) for link in links
+            )
+            if is_down and start_s is None and not links.isdisjoint(failed_links):
+                start_s, detail = time_s, f"{len(links)} of {len(links)} links down"
             elif not is_down and start_s is not None:
                 if start_s > -math.inf:  # Otherwise a migration has yet to add the links.
-                    detail = f"{len(links)} of {len(links)} links down"
-                    yield _Interval(start_s, time_s, "group_down", "group", index, detail)
+                    yield _Interval(start_s, time_s, "group_down", "group", 0, detail, group=group)
                 start_s = None
 
 
@@ -342,7 +347,7 @@ def _build_entry(recording: Recording, interval: _Interval) -> TimelineEntry:
         routers,
         network.topology.get_link_name(target) if interval.subject == "link" else None,
         interval.detail,
-        list(network.topology.group_links)[target] if interval.subject == "group" else None,
+        interval.group or None,
         interval.user or None,
         interval.reason or None,
     )
