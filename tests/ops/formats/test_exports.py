@@ -323,6 +323,11 @@ def test_a_circuit_id_is_unique_only_for_its_provider(import_links, header, ends
     assert import_links(text).circuit_ids == {0: "P1/1", 1: "P2/1", 2: "2"}
 
 
+def test_circuit_ids_that_pandas_wrote_as_floats_are_integers(import_links):
+    text = "cid,source,target,capacity_gbps\n1007.0,A,B,10\n,B,C,10\nx1.0,A,C,10"
+    assert import_links(text).circuit_ids == {0: "1007", 2: "x1.0"}
+
+
 def test_both_ends_of_one_providers_circuit_are_one_link(import_links):
     text = "cid,provider,source,target,capacity_gbps\n1,P1,A,B,10\n1,p1,B,A,10"
     assert import_links(text).circuit_ids == {0: "1"}

@@ -102,10 +102,11 @@ def test_repeated_undrain_of_a_group_keeps_a_later_drain_of_its_link(cluster):
     assert cluster.list_drained_links() == {"0"}
 
 
-def test_circuit_that_is_added_to_a_drained_group_is_drained(cluster):
+@pytest.mark.parametrize("spelling", ["east", "East"])
+def test_circuit_that_is_added_to_a_drained_group_is_drained(cluster, spelling):
     cluster.drain(groups=["east"])
     target = circuits.add_circuit(RING, "X-1", ["s0", "s2"], 1, 100)
-    target = circuits.set_risk_groups(target, "X-1", ["east"])
+    target = circuits.set_risk_groups(target, "X-1", [spelling])
     assert drain.find_returning_drains(cluster.states, RING, target).drained_links == {5}
     cluster.migrate(target)
     assert cluster.list_drained_links() == {"0", "1", "X-1"}

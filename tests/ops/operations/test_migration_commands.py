@@ -17,7 +17,12 @@ from geltrun.ops.operations.circuits import add_circuit, replace_topology, set_c
 from geltrun.ops.operations.commands import collect_intent
 from geltrun.ops.operations.drain import write_drains
 from geltrun.ops.operations.migrate import Migration, find_lagging_nodes, has_later_change
-from geltrun.ops.operations.migration_commands import _check_parallel_drains
+from geltrun.ops.operations.migration_commands import (
+    _check_parallel_drains,
+    _check_renamed_drains,
+    _review_reversals,
+    _StepRequest,
+)
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.selection import DeploymentCatalog
 from tests.scripted_routers import ScriptedRouters
@@ -221,6 +226,41 @@ def test_drain_of_one_of_two_resized_links_without_ids_is_ambiguous():
     _check_parallel_drains(routers.states, source, build_network(800, 100))
     with pytest.raises(InputError, match="no circuit IDs to tell them apart"):
         _check_parallel_drains(routers.states, source, build_network(100, 800))
+
+
+def test_drained_circuit_is_not_replaced_by_an_equal_one_without_the_drain():
+    def build_network(*links):
+        return replace(OLD.network, topology=build_topology([(*each, 1) for each in links]))
+
+    routers, source = ScriptedRouters(3, OLD_ID), build_network((0, 1, 400), (1, 2, 400))
+    routers.run_command(write_drains(routers.states, source.topology, [0], (), Version(1)))
+    for links in (
+        [(0, 1, 0), (1, 2, 400), (0, 1, 800)],
+        [(0, 1, 400), (1, 2, 0), (1, 2, 400)],
+        [(0, 1, 400), (1, 2, 400), (0, 1, 400)],
+    ):
+        _check_renamed_drains(routers.states, source, build_network(*links))
+    renamed = build_network((0, 1, 0), (1, 2, 400), (1, 0, 400))
+    with pytest.raises(InputError, match="replaced by the equal"):
+        _check_renamed_drains(routers.states, source, renamed)
+
+
+def test_target_of_an_unknown_base_reverses_no_change_back_to_the_first_value(client, tmp_path):
+    """Link 1 was resized by ``resized``, and has its first capacity again."""
+    resized = replace_topology(NEW, set_capacity(NEW.network.topology, "1", 7.0))
+    write_deployment(resized, client.catalog.get_directory(resized.deployment_id))
+    client.fetch_network = AsyncMock(return_value=None)
+
+    def review_target(link):
+        target = replace_topology(NEW, set_capacity(NEW.network.topology, link, 8.0))
+        target = replace(target, deployment_id="3" * 16)
+        write_deployment(target, tmp_path / link, base_id="2" * 16)
+        request = _StepRequest(Step.PREPARE, tmp_path / link, [], is_forced=False)
+        asyncio.run(_review_reversals(client, request, client.states, OLD.network, target))
+
+    review_target("0")
+    with pytest.raises(InputError, match="lacks the last change of"):
+        review_target("1")
 
 
 @pytest.mark.parametrize("circuit_id", ["X-1 ", "Zu\u0308rich-1"])

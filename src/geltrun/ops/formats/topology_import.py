@@ -228,7 +228,13 @@ def _is_placeholder(name: str) -> bool:
 
 
 def _qualify_circuit_ids(path: Path, edges: list[Row]) -> list[Row]:
-    """Prefix the provider to each circuit ID that several providers use."""
+    """Prefix the provider to each circuit ID that several providers use. "7.0" becomes "7"."""
+    edges = [
+        replace(edge, cells={**edge.cells, "circuit_id": strip_zero_fraction(name)})
+        if (name := edge.get_text("circuit_id")).endswith(".0")
+        else edge
+        for edge in edges
+    ]
     providers = defaultdict(set)
     for edge in edges:
         circuit_id, provider = edge.get_text("circuit_id"), edge.get_text("provider")

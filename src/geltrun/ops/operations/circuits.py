@@ -14,7 +14,7 @@ from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_NAME_LENGTH, check_count
 from geltrun.model.topology import Topology
-from geltrun.ops.formats.table import normalize_cell
+from geltrun.ops.formats.table import fold_spelling, normalize_cell
 from geltrun.ops.formats.topology_csv import CONTROL_CHARACTER, GROUP_SEPARATOR, split_tags
 from geltrun.te.provision.forecast import redivide_forecast
 from geltrun.te.provision.pipeline import MIN_PARALLEL_PATH_COUNT
@@ -77,8 +77,10 @@ def add_circuit(
 
 
 def set_risk_groups(topology: Topology, link_name: str, group_names: list[str]) -> Topology:
-    """Make the link a member of exactly ``group_names``."""
+    """Make the link a member of exactly ``group_names``, as existing groups spell them."""
+    spellings = {fold_spelling(name): name for name in topology.group_links}
     names = [part.strip() for text in group_names for part in GROUP_SEPARATOR.split(text)]
+    names = [e if e in topology.group_links else spellings.get(fold_spelling(e), e) for e in names]
     link = topology.get_link_index(link_name)
     groups = _replace_membership(topology.group_links, link, "the shared-risk group", names)
     return topology if groups == topology.group_links else replace(topology, risk_groups=groups)

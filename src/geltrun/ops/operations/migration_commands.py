@@ -36,6 +36,7 @@ from geltrun.ops.operations.runner import (
 from geltrun.ops.operations.turn import run_in_turn
 from geltrun.storage.deployment import read_deployment, read_manifest, read_network
 from geltrun.storage.run_directory import RunDirectory
+from geltrun.storage.selection import DeploymentCatalog
 
 
 @dataclass(frozen=True)
@@ -155,6 +156,7 @@ async def _review_step(
         await _review_reversals(client, request, states, source.network, target)
         if not request.is_forced:
             _check_parallel_drains(states, source.network, target.network)
+            _check_renamed_drains(states, source.network, target.network)
     return None if request.is_forced else preview.repeat_check
 
 
@@ -171,8 +173,8 @@ async def _review_reversals(
     first_directory = catalog.list_directories()[0]
     base_id = read_manifest(request.target_directory).base_deployment_id
     base = await client.fetch_network(base_id, states) if base_id else None
-    # A target whose base is unknown may predate every change since the first deployment.
-    base = base or read_network(first_directory)
+    # A target whose base is unknown may predate every change, also one back to an earlier value.
+    bases = [base] if base else _read_committed_networks(catalog, target_id)
     # A provisioned directory that has run before can also be a second attempt at its migration.
     directory, was_committed = catalog.get_directory(target_id), catalog.was_committed(target_id)
     is_going_back = was_committed and (
@@ -184,12 +186,14 @@ async def _review_reversals(
     subjects = list(map(current.describe_link, removed_links))
     subjects += dict.fromkeys(
         each.describe_change(current)
+        for base in bases
         for each in find_reversed_changes(base, network, target.network)
         if not (each.owner == "link" and each.owner_index in removed_links)
     )
-    old, new, inherited = (each.get_operator_policy() for each in (network, target.network, base))
+    old, new = network.get_operator_policy(), target.network.get_operator_policy()
+    has_changed = any(old != each.get_operator_policy() for each in bases)
     policy_subject = f"the change to the policy {old}"
-    if old != new and (old != inherited or not (new or base_id)):
+    if old != new and (has_changed or not (new or base_id)):
         subjects.append(policy_subject)
     for subject in subjects:
         if not (request.is_forced or is_going_back):
@@ -202,6 +206,32 @@ async def _review_reversals(
             client.report_message(f"This migration removes {subject}.")
     if old != new:
         client.report_message(f"This migration changes the policy from {old} to {new}.")
+
+
+def _read_committed_networks(catalog: DeploymentCatalog, ignored_id: str) -> list[Network]:
+    """The first deployment is never ignored."""
+    first_directory, *directories = catalog.list_directories()
+    directories = [e for e in directories if e.name != ignored_id and catalog.was_committed(e.name)]
+    return list(map(read_network, [first_directory, *directories]))
+
+
+def _check_renamed_drains(states: States, source: Network, target: Network) -> None:
+    """A circuit whose ID differs in a new export is retired, and added again without its drain."""
+    old, new = source.topology, target.topology
+    drained_links = collect_intent(states).drained_links
+    old_gbps, new_gbps = old.compute_link_capacity(), new.compute_link_capacity()
+    gained_links = {*range(old.link_count, new.link_count), *old.retired_links} - drained_links
+    for link in sorted(drained_links & new.retired_links - old.retired_links):
+        for other in sorted(
+            gained_links.intersection(new.find_bundle_links(new.link_bundle[link]))
+        ):
+            if sorted(new_gbps[other]) == sorted(old_gbps[link]):
+                raise InputError(
+                    f"the drained {old.describe_link(link)} is replaced by the equal "
+                    f"{new.describe_link(other)}, which would carry traffic; if that is the same "
+                    "circuit, give it its deployed ID; otherwise first run `geltrun circuit retire`"
+                    ", or pass --force"
+                )
 
 
 def _check_parallel_drains(states: States, source: Network, target: Network) -> None:
