@@ -50,7 +50,7 @@ def _draw_steps(seed: int) -> list[Step]:
 
 class ConvergenceSequence(Sequence):
     def check_convergence(self) -> None:
-        for self._step_index, step in enumerate(self.steps):
+        for step in self.steps:
             self._trace_step(step)
             self._run_until(self._now_s + (step.delay_s or SETTLING_S))
         for subject, target in sorted(self._faults):
