@@ -1,10 +1,12 @@
 """A quick set of ``checking.sequences.convergence``, and a defect that it must find."""
 
+from dataclasses import replace
+
 import pytest
 
 from checking.sequences.convergence import check_convergence
 from checking.sequences.generator import Step
-from geltrun.controller.core import Controller
+from geltrun.controller.scheduler import PlanningScheduler
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
@@ -14,15 +16,13 @@ def test_throughput_returns_to_that_of_a_fresh_cluster(seed):
     assert check_convergence(seed).violations == []
 
 
-def test_controller_that_stops_planning_until_its_restart_is_found(monkeypatch):
-    start_planning = Controller.start_planning
-    stopped_controllers = set()
+def test_controller_that_misses_every_repair_is_found(monkeypatch):
+    set_link_state = PlanningScheduler.set_link_state
 
-    def stop_planning_after_failure(controller, now_s):
-        if controller._link_state.database.link_state.down_links:
-            stopped_controllers.add(controller)
-        return None if controller in stopped_controllers else start_planning(controller, now_s)
+    def keep_links_down(scheduler, link_state, now_s):
+        down_links = link_state.down_links | scheduler._inputs.link_state.down_links
+        set_link_state(scheduler, replace(link_state, down_links=down_links), now_s)
 
-    monkeypatch.setattr(Controller, "start_planning", stop_planning_after_failure)
+    monkeypatch.setattr(PlanningScheduler, "set_link_state", keep_links_down)
     steps = [Step("stop_router", "router", 1), Step("start_router", "router", 1)]
     assert [each.kind for each in check_convergence(0, steps).violations] == ["convergence"]
