@@ -203,19 +203,3 @@ def test_the_last_resort_of_one_class_is_closed_to_the_others_on_a_safe_plan():
     offered_gbps = np.outer([10.0, 120.0, 0.0], [0, 0, 1])
     load_gbps = compute_forwarded_load(deployment.build_router_config(0), DRAINS, offered_gbps)
     assert load_gbps[DRAINED_ARC] == pytest.approx(10, rel=1e-3)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an end counts as transit")
-def test_the_drain_of_a_site_completes_while_its_drained_router_is_the_last_resort(config):
-    """``drain --site`` waits until no headend lists one of the site's routers as used."""
-    intent = replace(DRAINS, drained_sites=frozenset([2, 3]), down_links=frozenset([1]))
-    demands = Demands(SOURCE[:1], TARGET[:1], np.array([10.0]), CLASSES[:1])
-    result = Planner(config, Mode.BUDGETED).compute_routings(
-        build_estimate(demands),
-        TOPOLOGY.compute_arc_capacity(intent.down_links),
-        config.share,
-        [0],
-        intent.add_stranded_routers(TOPOLOGY),
-    )
-    paths, drains = result.routings[0].policies.paths, PathConstraints().replace_drains(intent)
-    assert drains.list_used_routers(TOPOLOGY, 0, paths, frozenset()).isdisjoint([2, 3])

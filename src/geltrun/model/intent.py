@@ -230,6 +230,8 @@ class OperationalState:
     software_version: str = ""
     lacks_plan: bool = False  # no plan is in force
     turn_age_s: float = 0.0  # at least this long, ``records`` has had its record of the turn
+    # Those of ``transit_sites`` that get only traffic from or to their own site.
+    local_routers: frozenset[int] = frozenset()
 
 
 def find_turn(records: Iterable[IntentRecord]) -> IntentRecord | None:

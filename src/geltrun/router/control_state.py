@@ -326,7 +326,7 @@ class ControlState:
         plan, bundles = forwarding.get_leased_plan(), synchronizer.bundles.items()
         topology, paths = self._database.topology, self.policies.paths
         avoided_routers = forwarding.get_avoided_routers()
-        used_routers = self._drains.list_used_routers(
+        used_routers, local_routers = self._drains.list_used_routers(
             topology, config.router, paths, avoided_routers
         )
         state = OperationalState(
@@ -334,6 +334,7 @@ class ControlState:
             has_foreign_lease=plan is not None and plan.deployment_id != config.deployment_id,
             avoided_links=forwarding.get_avoided_links(),
             transit_sites=used_routers,
+            local_routers=local_routers,
             records=self._intent.saved_records,
             boot_nonce=self._boot_nonce,
             live_neighbours=frozenset(

@@ -69,19 +69,27 @@ class DrainFilter:
         headend: int,
         paths: PathSet,
         avoided_routers: frozenset[int] = frozenset(),
-    ) -> frozenset[int]:
-        """Return ``OperationalState.transit_sites`` for ``paths``."""
+    ) -> tuple[frozenset[int], frozenset[int]]:
+        """Return ``OperationalState.transit_sites`` and ``local_routers`` for ``paths``."""
         constraints = NO_CONSTRAINTS.replace_drains(self._database.intent)
-        return constraints.list_used_routers(topology, headend, paths, avoided_routers)
+        routers = constraints.list_used_routers(topology, headend, paths, avoided_routers)
+        tails = topology.arc_tail[paths.arc]
+        tails = tails[topology.router_site[tails] != topology.router_site[headend]]
+        return routers, routers - (frozenset(tails.tolist()) - avoided_routers)
 
     def _include_plan(
         self, state: OperationalState, plan: Plan, topology: Topology
     ) -> OperationalState:
         """Return ``state`` without the drains that ``plan``, for ``topology``, would undo."""
         used_links = {link for link in state.avoided_links if link < topology.link_count}
-        used_routers = self.list_used_routers(topology, plan.headend, plan.routing.policies.paths)
+        paths = plan.routing.policies.paths
+        used_routers, local_routers = self.list_used_routers(topology, plan.headend, paths)
+        crossed_routers = (state.transit_sites - state.local_routers) | (
+            used_routers - local_routers
+        )
         return replace(
             state,
             avoided_links=state.avoided_links - used_links.difference(plan.drained_links),
             transit_sites=state.transit_sites | used_routers,
+            local_routers=(state.local_routers | local_routers) - crossed_routers,
         )

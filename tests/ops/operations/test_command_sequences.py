@@ -44,6 +44,10 @@ def test_last_resort_of_one_class_leaves_a_drained_router_closed_to_the_others()
     assert run_sequence(1486, forces_refusals=False).violations == []
 
 
+def test_undrain_predicts_the_loss_of_a_router_whose_links_cannot_carry_its_part():
+    assert run_sequence(1441, forces_refusals=False).violations == []
+
+
 def mark_open(seed, reason):
     mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
     return pytest.param(seed, marks=mark)
@@ -56,7 +60,6 @@ def mark_open(seed, reason):
             456, "with one path per policy, the controller keeps another path than the guard"
         ),
         mark_open(795, "with two paths per policy, a drain loses interactive traffic"),
-        mark_open(1441, "an undrained router gets an equal part, which its links cannot carry"),
         mark_open(1078, "a drain in an overloaded network loses interactive traffic"),
         mark_open(1013, "an unfreeze lowers the throughput"),
     ],

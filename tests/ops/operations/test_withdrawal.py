@@ -1,7 +1,7 @@
 """``drain --router`` succeeds only on evidence from the router's device."""
 
 import asyncio
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -12,8 +12,13 @@ from geltrun.model.errors import RunError
 from geltrun.model.intent import IntentKey, IntentKind, Version
 from geltrun.ops.operations import drain
 from geltrun.ops.operations.commands import write_flags
+from geltrun.protocols.rpc.operations_messages import (
+    decode_operational_state,
+    encode_operational_state,
+)
 from tests.ops.operations.test_drain import RING, build_networks
 from tests.scripted_routers import ScriptedRouters
+from tests.simulated_sites import SimulatedSites, build_scenario
 
 
 def expect_failure(text):
@@ -54,3 +59,35 @@ def test_withdrawal_needs_a_measurement_unless_the_router_is_switched_off(
     client = SimpleNamespace(timeout_s=0.01, fetch_router_states=fetch_states)
     with expect_failure(expected_text):
         asyncio.run(drain.wait_until_withdrawn(client, [0], running_routers))
+
+
+def wait_for_drain(cluster, kind, targets):
+    """Run the command's wait on the routers' present states, which have its records."""
+    states = {
+        index: decode_operational_state(encode_operational_state(e.core.get_operational_state()))
+        for index, e in cluster.routers.items()
+    }
+    keys = [IntentKey(kind, target) for target in targets]
+    records = tuple(each for each in states[0].records if each.key in keys)
+    networks = {cluster.deployment.deployment_id: cluster.deployment.network}
+    command = drain.wait_until_drained(states, networks, records)
+    with suppress(StopIteration):
+        next(command)
+        while True:
+            command.send(states)
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_the_drain_of_a_site_completes_while_its_drained_router_is_the_last_resort(is_frozen):
+    """Router 2 reaches other sites only over router 1. A frozen plan from 0 to 3 crosses that."""
+    links = [("a", "b1", 100), ("b1", "b2", 100), ("b1", "c", 100), ("a", "c", 10)]
+    cluster = SimulatedSites(build_scenario(links, {("a", "b"): 5, ("a", "c"): 5, ("b", "a"): 5}))
+    cluster.write_flag(IntentKind.FREEZE, 0, is_frozen)
+    cluster.write_flag(IntentKind.ROUTER_DRAIN, 1)
+    for router in 1, 2:
+        cluster.write_flag(IntentKind.SITE_DRAIN, router)
+    assert cluster.compute_admitted_gbps() == pytest.approx(15)
+    with expect_failure("has not rerouted" * is_frozen):
+        wait_for_drain(cluster, IntentKind.SITE_DRAIN, [1, 2])
+    with expect_failure("has not rerouted"):
+        wait_for_drain(cluster, IntentKind.ROUTER_DRAIN, [1])

@@ -302,7 +302,9 @@ def wait_until_drained(
         network = networks.get(_get_plan_deployment_id(state))
         link_count = (network.topology if network else topology).link_count
         avoids_links = all(link >= link_count for link in links - state.avoided_links)
-        return avoids_links and state.transit_sites.isdisjoint(sites)
+        # A drained site keeps its own traffic, even at a withdrawn router that is the last resort.
+        routers = state.transit_sites - (state.local_routers - drains.withdrawn_routers)
+        return avoids_links and routers.isdisjoint(sites)
 
     def find_missing(routers: Collection[int], replies: States) -> set[int]:
         """No router transits its own site. Unresponsive ones may still send to each other."""

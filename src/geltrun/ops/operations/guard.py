@@ -24,10 +24,10 @@ from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
-from geltrun.model.intent import Intent
+from geltrun.model.intent import Intent, IntentKind
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.shares import ShareMode
-from geltrun.ops.operations.commands import States, collect_intent, format_routers
+from geltrun.ops.operations.commands import States, collect_intent, collect_records, format_routers
 from geltrun.ops.operations.drain import find_inherited_drains, find_returning_drains
 from geltrun.ops.operations.impact import (
     ClusterModel,
@@ -61,7 +61,7 @@ class _Outcome(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class Change:
-    """A drain of ``links`` and of the routers in ``sites``, a freeze, or a migration."""
+    """A drain of ``links`` and of the routers in ``sites``, a freeze, a migration or an undrain."""
 
     links: frozenset[int] = frozenset()
     sites: frozenset[int] = frozenset()
@@ -70,6 +70,7 @@ class Change:
     migrated_routers: frozenset[int] = frozenset()  # whose slices already run the target
     deferred_slices: frozenset[int] = frozenset()  # they stay prepared after the command
     withdrawn_routers: frozenset[int] = frozenset()  # those of ``sites`` whose own traffic moves
+    returning_routers: frozenset[int] = frozenset()  # of an undrain, which is only predicted
 
     @property
     def removed_links(self) -> frozenset[int]:
@@ -381,6 +382,8 @@ class Guard:
                 outcomes = self._build_migration_outcomes(*self.change.migration, faults)
             elif self.change.frozen_slice is not None:
                 outcomes = self._build_freeze_outcomes(self.change.frozen_slice, faults)
+            elif self.change.returning_routers:
+                outcomes = self._build_undrain_outcomes(faults)
             else:
                 outcomes = self._build_drain_outcomes(faults)
             self._outcomes[transient_faults] = outcomes
@@ -395,6 +398,16 @@ class Guard:
         )
         return [
             _Outcome(before, after, "it has no plans yet for the drains, faults or traffic, so ")
+        ]
+
+    def _build_undrain_outcomes(self, faults: Faults) -> list[_Outcome]:
+        """A router takes an equal part of its site's traffic, even if its links cannot carry it."""
+        routers, records = self.change.returning_routers, collect_records(self.states).values()
+        site_drains = Intent.from_records(e for e in records if e.key.kind is IntentKind.SITE_DRAIN)
+        models = (self.snapshot.build_model(each, faults) for each in list_loaded_ids(self.states))
+        return [
+            _Outcome(each, each.remove_drains((), routers - site_drains.drained_sites, routers))
+            for each in models
         ]
 
     def _build_drain_outcomes(self, faults: Faults) -> list[_Outcome]:

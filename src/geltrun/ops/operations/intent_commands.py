@@ -1,6 +1,6 @@
 """The commands that write one kind of intent record: drains, freezes and the share mode."""
 
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, fields
 from functools import partial
 from pathlib import Path
@@ -198,7 +198,9 @@ async def _record_drain(
 
 async def _run_undrain(equipment: _Equipment, client: OperatorClient) -> None:
     equipment.check_kind()
-    targets = _find_targets(client, equipment, await client.fetch_quorum(), is_undrain=True)
+    states = await client.fetch_quorum()
+    targets = _find_targets(client, equipment, states, is_undrain=True)
+    report_prediction = await _prepare_prediction(client, targets.routers, states)
     topology, groups, drains = targets.topology, equipment.groups, targets.names
     links = targets.links | drains.find_held_links(groups)
     kept_links = drains.find_kept_links(groups, links - targets.named_links)
@@ -217,6 +219,25 @@ async def _run_undrain(equipment: _Equipment, client: OperatorClient) -> None:
         )
     )
     client.report_message("Undrained.")
+    if report_prediction:
+        await report_prediction()
+
+
+async def _prepare_prediction(
+    client: OperatorClient, routers: frozenset[int], states: States
+) -> Callable[[], Awaitable[None]] | None:
+    """Read the traffic before it moves. No failure to predict may prevent an undrain."""
+    if not (routers := routers & collect_intent(states).withdrawn_routers):
+        return None
+    from geltrun.ops.operations.guard import Change  # loads the solver
+    from geltrun.ops.operations.preview import fetch_preview
+
+    try:
+        preview = await fetch_preview(client, Change(returning_routers=routers), states)
+    except (InputError, RunError, OSError) as error:
+        client.report_message(f"No prediction: {error}.")
+        return None
+    return preview.report_prediction
 
 
 def _find_targets(

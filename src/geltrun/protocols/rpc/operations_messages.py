@@ -56,4 +56,5 @@ def decode_operational_state(message: operations_pb2.OperationalState) -> Operat
         message.software_version,
         message.lacks_plan,
         message.turn_age_s,
+        frozenset(message.local_routers),
     )

@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from geltrun.protocols.rpc.generated import control_pb2 as geltrun_dot_protocols_dot_rpc_dot_generated_dot_control__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n0geltrun/protocols/rpc/generated/operations.proto\x12\ngeltrun.v1\x1a-geltrun/protocols/rpc/generated/control.proto\"\x1c\n\x1aGetOperationalStateRequest\"\xdf\x02\n\x10OperationalState\x12\x1c\n\x14\x61\x63tive_deployment_id\x18\x01 \x01(\t\x12\x1b\n\x13other_deployment_id\x18\x02 \x01(\t\x12\x13\n\x0bis_prepared\x18\x03 \x01(\x08\x12\x19\n\x11has_foreign_lease\x18\x04 \x01(\x08\x12\x15\n\ravoided_links\x18\x05 \x03(\x05\x12\x15\n\rtransit_sites\x18\x06 \x03(\x05\x12)\n\x07records\x18\x07 \x03(\x0b\x32\x18.geltrun.v1.IntentRecord\x12\x12\n\nboot_nonce\x18\x08 \x01(\x04\x12\x17\n\x0flive_neighbours\x18\t \x03(\x05\x12\x12\n\nshare_mode\x18\n \x01(\t\x12\x18\n\x10software_version\x18\x0c \x01(\t\x12\x12\n\nlacks_plan\x18\r \x01(\x08\x12\x12\n\nturn_age_s\x18\x0e \x01(\x01J\x04\x08\x0b\x10\x0c\"\x97\x01\n\x0bIntentWrite\x12)\n\x07records\x18\x01 \x03(\x0b\x32\x18.geltrun.v1.IntentRecord\x12\x12\n\nboot_nonce\x18\x02 \x01(\x04\x12\x1e\n\x16required_deployment_id\x18\x03 \x01(\t\x12)\n\x06origin\x18\x04 \x01(\x0b\x32\x19.geltrun.v1.CommandOrigin\"R\n\rCommandOrigin\x12\x12\n\ncommand_id\x18\x01 \x01(\x04\x12\x0c\n\x04user\x18\x02 \x01(\t\x12\x0f\n\x07\x63ommand\x18\x03 \x01(\t\x12\x0e\n\x06reason\x18\x04 \x01(\t\"F\n\x0e\x44\x65ploymentFile\x12\x15\n\rdeployment_id\x18\x01 \x01(\t\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x0f\n\x07\x63ontent\x18\x03 \x01(\x0c\"\x1b\n\x0bMissingFile\x12\x0c\n\x04name\x18\x01 \x01(\t\"\x12\n\x10GetFreezeRequest\"u\n\x06\x46reeze\x12\x11\n\tis_frozen\x18\x01 \x01(\x08\x12\x18\n\x10software_version\x18\x02 \x01(\t\x12\x15\n\rdeployment_id\x18\x03 \x01(\t\x12\x12\n\nis_standby\x18\x04 \x01(\x08\x12\x13\n\x0b\x65lection_id\x18\x05 \x01(\x04\"&\n\x15GetFrozenPlansRequest\x12\r\n\x05sites\x18\x01 \x03(\x05\"\x16\n\x05Sites\x12\r\n\x05sites\x18\x01 \x03(\x05\".\n\x0b\x46rozenPlans\x12\x1f\n\x05plans\x18\x01 \x03(\x0b\x32\x10.geltrun.v1.Plan2\xb5\x01\n\x10RouterOperations\x12[\n\x13GetOperationalState\x12&.geltrun.v1.GetOperationalStateRequest\x1a\x1c.geltrun.v1.OperationalState\x12\x44\n\x0bWriteIntent\x12\x17.geltrun.v1.IntentWrite\x1a\x1c.geltrun.v1.OperationalState2\xd9\x01\n\x14\x43ontrollerOperations\x12=\n\tGetFreeze\x12\x1c.geltrun.v1.GetFreezeRequest\x1a\x12.geltrun.v1.Freeze\x12L\n\x0eGetFrozenPlans\x12!.geltrun.v1.GetFrozenPlansRequest\x1a\x17.geltrun.v1.FrozenPlans\x12\x34\n\x0cProbeRouters\x12\x11.geltrun.v1.Sites\x1a\x11.geltrun.v1.Sites2\x97\x01\n\x0f\x44\x65ploymentFiles\x12@\n\tStoreFile\x12\x1a.geltrun.v1.DeploymentFile\x1a\x17.geltrun.v1.MissingFile\x12\x42\n\x08ReadFile\x12\x1a.geltrun.v1.DeploymentFile\x1a\x1a.geltrun.v1.DeploymentFileb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n0geltrun/protocols/rpc/generated/operations.proto\x12\ngeltrun.v1\x1a-geltrun/protocols/rpc/generated/control.proto\"\x1c\n\x1aGetOperationalStateRequest\"\xf6\x02\n\x10OperationalState\x12\x1c\n\x14\x61\x63tive_deployment_id\x18\x01 \x01(\t\x12\x1b\n\x13other_deployment_id\x18\x02 \x01(\t\x12\x13\n\x0bis_prepared\x18\x03 \x01(\x08\x12\x19\n\x11has_foreign_lease\x18\x04 \x01(\x08\x12\x15\n\ravoided_links\x18\x05 \x03(\x05\x12\x15\n\rtransit_sites\x18\x06 \x03(\x05\x12)\n\x07records\x18\x07 \x03(\x0b\x32\x18.geltrun.v1.IntentRecord\x12\x12\n\nboot_nonce\x18\x08 \x01(\x04\x12\x17\n\x0flive_neighbours\x18\t \x03(\x05\x12\x12\n\nshare_mode\x18\n \x01(\t\x12\x18\n\x10software_version\x18\x0c \x01(\t\x12\x12\n\nlacks_plan\x18\r \x01(\x08\x12\x12\n\nturn_age_s\x18\x0e \x01(\x01\x12\x15\n\rlocal_routers\x18\x0f \x03(\x05J\x04\x08\x0b\x10\x0c\"\x97\x01\n\x0bIntentWrite\x12)\n\x07records\x18\x01 \x03(\x0b\x32\x18.geltrun.v1.IntentRecord\x12\x12\n\nboot_nonce\x18\x02 \x01(\x04\x12\x1e\n\x16required_deployment_id\x18\x03 \x01(\t\x12)\n\x06origin\x18\x04 \x01(\x0b\x32\x19.geltrun.v1.CommandOrigin\"R\n\rCommandOrigin\x12\x12\n\ncommand_id\x18\x01 \x01(\x04\x12\x0c\n\x04user\x18\x02 \x01(\t\x12\x0f\n\x07\x63ommand\x18\x03 \x01(\t\x12\x0e\n\x06reason\x18\x04 \x01(\t\"F\n\x0e\x44\x65ploymentFile\x12\x15\n\rdeployment_id\x18\x01 \x01(\t\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x0f\n\x07\x63ontent\x18\x03 \x01(\x0c\"\x1b\n\x0bMissingFile\x12\x0c\n\x04name\x18\x01 \x01(\t\"\x12\n\x10GetFreezeRequest\"u\n\x06\x46reeze\x12\x11\n\tis_frozen\x18\x01 \x01(\x08\x12\x18\n\x10software_version\x18\x02 \x01(\t\x12\x15\n\rdeployment_id\x18\x03 \x01(\t\x12\x12\n\nis_standby\x18\x04 \x01(\x08\x12\x13\n\x0b\x65lection_id\x18\x05 \x01(\x04\"&\n\x15GetFrozenPlansRequest\x12\r\n\x05sites\x18\x01 \x03(\x05\"\x16\n\x05Sites\x12\r\n\x05sites\x18\x01 \x03(\x05\".\n\x0b\x46rozenPlans\x12\x1f\n\x05plans\x18\x01 \x03(\x0b\x32\x10.geltrun.v1.Plan2\xb5\x01\n\x10RouterOperations\x12[\n\x13GetOperationalState\x12&.geltrun.v1.GetOperationalStateRequest\x1a\x1c.geltrun.v1.OperationalState\x12\x44\n\x0bWriteIntent\x12\x17.geltrun.v1.IntentWrite\x1a\x1c.geltrun.v1.OperationalState2\xd9\x01\n\x14\x43ontrollerOperations\x12=\n\tGetFreeze\x12\x1c.geltrun.v1.GetFreezeRequest\x1a\x12.geltrun.v1.Freeze\x12L\n\x0eGetFrozenPlans\x12!.geltrun.v1.GetFrozenPlansRequest\x1a\x17.geltrun.v1.FrozenPlans\x12\x34\n\x0cProbeRouters\x12\x11.geltrun.v1.Sites\x1a\x11.geltrun.v1.Sites2\x97\x01\n\x0f\x44\x65ploymentFiles\x12@\n\tStoreFile\x12\x1a.geltrun.v1.DeploymentFile\x1a\x17.geltrun.v1.MissingFile\x12\x42\n\x08ReadFile\x12\x1a.geltrun.v1.DeploymentFile\x1a\x1a.geltrun.v1.DeploymentFileb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -35,29 +35,29 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_GETOPERATIONALSTATEREQUEST']._serialized_start=111
   _globals['_GETOPERATIONALSTATEREQUEST']._serialized_end=139
   _globals['_OPERATIONALSTATE']._serialized_start=142
-  _globals['_OPERATIONALSTATE']._serialized_end=493
-  _globals['_INTENTWRITE']._serialized_start=496
-  _globals['_INTENTWRITE']._serialized_end=647
-  _globals['_COMMANDORIGIN']._serialized_start=649
-  _globals['_COMMANDORIGIN']._serialized_end=731
-  _globals['_DEPLOYMENTFILE']._serialized_start=733
-  _globals['_DEPLOYMENTFILE']._serialized_end=803
-  _globals['_MISSINGFILE']._serialized_start=805
-  _globals['_MISSINGFILE']._serialized_end=832
-  _globals['_GETFREEZEREQUEST']._serialized_start=834
-  _globals['_GETFREEZEREQUEST']._serialized_end=852
-  _globals['_FREEZE']._serialized_start=854
-  _globals['_FREEZE']._serialized_end=971
-  _globals['_GETFROZENPLANSREQUEST']._serialized_start=973
-  _globals['_GETFROZENPLANSREQUEST']._serialized_end=1011
-  _globals['_SITES']._serialized_start=1013
-  _globals['_SITES']._serialized_end=1035
-  _globals['_FROZENPLANS']._serialized_start=1037
-  _globals['_FROZENPLANS']._serialized_end=1083
-  _globals['_ROUTEROPERATIONS']._serialized_start=1086
-  _globals['_ROUTEROPERATIONS']._serialized_end=1267
-  _globals['_CONTROLLEROPERATIONS']._serialized_start=1270
-  _globals['_CONTROLLEROPERATIONS']._serialized_end=1487
-  _globals['_DEPLOYMENTFILES']._serialized_start=1490
-  _globals['_DEPLOYMENTFILES']._serialized_end=1641
+  _globals['_OPERATIONALSTATE']._serialized_end=516
+  _globals['_INTENTWRITE']._serialized_start=519
+  _globals['_INTENTWRITE']._serialized_end=670
+  _globals['_COMMANDORIGIN']._serialized_start=672
+  _globals['_COMMANDORIGIN']._serialized_end=754
+  _globals['_DEPLOYMENTFILE']._serialized_start=756
+  _globals['_DEPLOYMENTFILE']._serialized_end=826
+  _globals['_MISSINGFILE']._serialized_start=828
+  _globals['_MISSINGFILE']._serialized_end=855
+  _globals['_GETFREEZEREQUEST']._serialized_start=857
+  _globals['_GETFREEZEREQUEST']._serialized_end=875
+  _globals['_FREEZE']._serialized_start=877
+  _globals['_FREEZE']._serialized_end=994
+  _globals['_GETFROZENPLANSREQUEST']._serialized_start=996
+  _globals['_GETFROZENPLANSREQUEST']._serialized_end=1034
+  _globals['_SITES']._serialized_start=1036
+  _globals['_SITES']._serialized_end=1058
+  _globals['_FROZENPLANS']._serialized_start=1060
+  _globals['_FROZENPLANS']._serialized_end=1106
+  _globals['_ROUTEROPERATIONS']._serialized_start=1109
+  _globals['_ROUTEROPERATIONS']._serialized_end=1290
+  _globals['_CONTROLLEROPERATIONS']._serialized_start=1293
+  _globals['_CONTROLLEROPERATIONS']._serialized_end=1510
+  _globals['_DEPLOYMENTFILES']._serialized_start=1513
+  _globals['_DEPLOYMENTFILES']._serialized_end=1664
 # @@protoc_insertion_point(module_scope)

@@ -11,7 +11,7 @@ class GetOperationalStateRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class OperationalState(_message.Message):
-    __slots__ = ("active_deployment_id", "other_deployment_id", "is_prepared", "has_foreign_lease", "avoided_links", "transit_sites", "records", "boot_nonce", "live_neighbours", "share_mode", "software_version", "lacks_plan", "turn_age_s")
+    __slots__ = ("active_deployment_id", "other_deployment_id", "is_prepared", "has_foreign_lease", "avoided_links", "transit_sites", "records", "boot_nonce", "live_neighbours", "share_mode", "software_version", "lacks_plan", "turn_age_s", "local_routers")
     ACTIVE_DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     OTHER_DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     IS_PREPARED_FIELD_NUMBER: _ClassVar[int]
@@ -25,6 +25,7 @@ class OperationalState(_message.Message):
     SOFTWARE_VERSION_FIELD_NUMBER: _ClassVar[int]
     LACKS_PLAN_FIELD_NUMBER: _ClassVar[int]
     TURN_AGE_S_FIELD_NUMBER: _ClassVar[int]
+    LOCAL_ROUTERS_FIELD_NUMBER: _ClassVar[int]
     active_deployment_id: str
     other_deployment_id: str
     is_prepared: bool
@@ -38,7 +39,8 @@ class OperationalState(_message.Message):
     software_version: str
     lacks_plan: bool
     turn_age_s: float
-    def __init__(self, active_deployment_id: _Optional[str] = ..., other_deployment_id: _Optional[str] = ..., is_prepared: bool = ..., has_foreign_lease: bool = ..., avoided_links: _Optional[_Iterable[int]] = ..., transit_sites: _Optional[_Iterable[int]] = ..., records: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ..., boot_nonce: _Optional[int] = ..., live_neighbours: _Optional[_Iterable[int]] = ..., share_mode: _Optional[str] = ..., software_version: _Optional[str] = ..., lacks_plan: bool = ..., turn_age_s: _Optional[float] = ...) -> None: ...
+    local_routers: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, active_deployment_id: _Optional[str] = ..., other_deployment_id: _Optional[str] = ..., is_prepared: bool = ..., has_foreign_lease: bool = ..., avoided_links: _Optional[_Iterable[int]] = ..., transit_sites: _Optional[_Iterable[int]] = ..., records: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ..., boot_nonce: _Optional[int] = ..., live_neighbours: _Optional[_Iterable[int]] = ..., share_mode: _Optional[str] = ..., software_version: _Optional[str] = ..., lacks_plan: bool = ..., turn_age_s: _Optional[float] = ..., local_routers: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class IntentWrite(_message.Message):
     __slots__ = ("records", "boot_nonce", "required_deployment_id", "origin")
