@@ -45,7 +45,7 @@ Each part by itself:
 | A returning router gets lower limits for its lower classes | It has no reading yet, and would scale all classes alike |
 | 10% of the sibling's flows precede an idle router's reserve | In 2 of 8 seeds the sibling had lost 0.4 and 1.3% for as long as the drain lasted, and now in none |
 
-On processes, before that last part, the case lost 77 Gbit, none of them `interactive`.
+On processes the case loses 68 Gbit in 6.3 s, none of them `interactive`. Before that last part it lost 77 in 24.6 s. Each is one run.
 
 ## Costs
 
