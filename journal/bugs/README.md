@@ -19,6 +19,8 @@
 - [A hung switch attracted traffic for 7.6 s](hung-switch-attracts-transit.md)
 - [Removing a link without a signal ended both of its agents](rollback-of-failed-circuit-crashes-routers.md)
 - [Routers that swapped all arcs admitted nothing between two plans](swap-stops-routers.md)
+- [`undrain --router` lost traffic without a word](undrain-predicts-no-loss.md)
+- [`drain --site` waited for traffic that the site may keep](site-drain-waits-for-last-resort.md)
 - [A slice with an added site lent nothing](added-site-stops-lending.md)
 - [A bundle between two added sites used one member](added-sites-use-one-bundle-member.md)
 - [Adding a site crashed a relay](adding-a-site-crashes-relay.md)
