@@ -243,17 +243,28 @@ def test_the_floor_ends_within_the_deadline_after_a_vote_of_skewed_clocks():
     assert all(ring.get_granted_share(site)[is_live].all() for site in offsets_s)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each heal defers the revocation")
-def test_the_floor_ends_within_the_deadline_after_a_late_heal():
+@pytest.mark.parametrize("heal_delay_s", [1.2, 2.0, 2.9, 3.6])
+def test_the_floor_ends_within_the_deadline_after_a_late_heal(heal_delay_s):
     """The link's ends learn of its heal late, as when they hold it down."""
     ring = start_loan(lambda *_: True)
     ring.cluster.link_layer.set_link_failure(4, True)
     for site in 1, 3, 5:
         restart_router(ring, site)
-    ring.run_until(LOAN_AT_S + 2)
+    ring.run_until(LOAN_AT_S + heal_delay_s)
     ring.cluster.link_layer.set_link_failure(4, False)
     ring.run_until(LOAN_AT_S + 5)
     assert all(ring.get_granted_share(site).all() for site in range(6))
+
+
+def test_the_floor_ends_within_the_deadline_beside_a_flapping_link():
+    ring = start_loan(lambda *_: True)
+    for site in 1, 3, 5:
+        restart_router(ring, site)
+    for index in range(5):
+        ring.run_until(LOAN_AT_S + 0.5 + 0.8 * index)
+        ring.cluster.link_layer.set_link_failure(4, index % 2 == 0)
+    ring.run_until(LOAN_AT_S + 5)
+    assert all(ring.get_granted_share(site)[:8].all() for site in range(6))
 
 
 def test_a_router_that_is_on_the_floor_without_live_links_revokes_nothing():

@@ -92,12 +92,14 @@ class FloorFallback:
                 self._request_count += 1
 
     def is_stalled(self, is_overloaded: bool, now_s: float) -> bool:
-        """Return, at intervals, whether the floor lasts although link state has settled."""
+        """Return, at intervals, whether link state has settled, or the floor is overdue."""
         if now_s < self._check_at_s:
             return False
         self._check_at_s = now_s + _CHECK_INTERVAL_S
         if now_s < (revoke_at_s := self._get_revocation_time(is_overloaded)):
             self._check_at_s = min(self._check_at_s, revoke_at_s)
+        elif not is_overloaded:
+            return True
         quiet_s = QUIET_TIME_S * (OVERLOAD_FACTOR if is_overloaded else 1)
         return now_s >= max(self.link_state_at_s, self._since_s) + quiet_s
 
@@ -109,13 +111,19 @@ class FloorFallback:
         return is_answered and self.is_overdue(is_overloaded, now_s)
 
     def _get_revocation_time(self, is_overloaded: bool) -> float:
-        """Each change defers it, as it does the request, but at most to an overloaded router's."""
-        end_s = self._since_s + OVERLOAD_FACTOR * (REVOCATION_TIMEOUT_S + _CHECK_INTERVAL_S)
-        start_s = max(self._since_s, self.changed_at_s)
-        return end_s if is_overloaded else min(end_s, start_s + REVOCATION_TIMEOUT_S)
+        """No change defers it, since a return causes such changes itself."""
+        if is_overloaded:
+            return self._since_s + OVERLOAD_FACTOR * (REVOCATION_TIMEOUT_S + _CHECK_INTERVAL_S)
+        return self._since_s + REVOCATION_TIMEOUT_S
 
     def _is_request_due(self, is_overloaded: bool, now_s: float) -> bool:
-        """Messages are late while routers still start or return, so each change defers it."""
+        """Messages are late while routers still start or return, so each change defers it.
+
+        A revocation awaits the answer, so the request must precede the time of that.
+        """
         timeout_s = REQUEST_TIMEOUT_S * (OVERLOAD_FACTOR if is_overloaded else 1)
         start_s = max(self._since_s, self.changed_at_s - _CHECK_INTERVAL_S)
-        return now_s + 1e-6 >= min(self._since_s + OVERLOAD_FACTOR * timeout_s, start_s + timeout_s)
+        end_s = self._get_revocation_time(is_overloaded) - _CHECK_INTERVAL_S
+        if is_overloaded:
+            end_s = self._since_s + OVERLOAD_FACTOR * timeout_s
+        return now_s + 1e-6 >= min(end_s, start_s + timeout_s)
