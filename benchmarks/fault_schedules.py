@@ -22,7 +22,7 @@ from checking.exploration import (
     list_extensions,
 )
 from checking.fuzzing import FaultSchedule
-from checking.inheritance import InheritanceSchedule
+from checking.inheritance import InheritanceSchedule, PlanInheritanceSchedule
 from checking.invariants import InvariantError
 from checking.loan_schedules import LoanSchedule
 from checking.machine_faults import MachineSchedule
@@ -115,7 +115,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--shares", action="store_true", help="with dynamic shares and an operator")
     parser.add_argument("--loans", action="store_true", help="only shares, on sparse networks")
     parser.add_argument("--siblings", action="store_true", help="with several routers per site")
-    parser.add_argument("--inheritance", action="store_true", help="the same, on safe plans")
+    parser.add_argument("--inheritance", action="store_true", help="the same, without controllers")
     parser.add_argument("--policies", action="store_true", help="migrate between random policies")
     parser.add_argument("--mixed", action="store_true", help="the six kinds in turn, by seed")
     parser.add_argument(
@@ -149,7 +149,7 @@ def main(argv: Sequence[str] | None = None) -> None:
         elif arguments.siblings:
             types = [SiblingSchedule]
         elif arguments.inheritance:
-            types = [InheritanceSchedule]
+            types = [InheritanceSchedule, PlanInheritanceSchedule]
         elif arguments.policies:
             types = [PolicySchedule]
         elif not arguments.mixed:

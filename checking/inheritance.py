@@ -25,6 +25,7 @@ class InheritanceSchedule(SiblingSchedule):
     def run(self) -> int:
         self._claimed_since_s: dict[int, float] = {}  # by router with traffic
         self._heirs: set[int] = set()
+        self._declared_versions: dict[int, int] = {}  # of each router's plan at its declaration
         self.cluster.extra_checks.append(self._check_release)
         self.cluster.scheduler.call_at(self.settings.epoch_s, self._stop_controllers)
         outages = self._stop_router, self._drain_router, self._cut_routers
@@ -60,14 +61,36 @@ class InheritanceSchedule(SiblingSchedule):
         now_s, fractions = self.cluster.scheduler.now_s, self._get_fractions()
         previous, self._claimed_since_s = self._claimed_since_s, {}
         heirs, self._heirs = self._heirs, set()
+        versions, self._declared_versions = self._declared_versions, {}
         for index, router in self.cluster.routers.items():
             inheritance = router.core.forwarding.inheritance
-            if inheritance.absent_routers:
+            if inheritance.absent_routers or inheritance.inherited_part:
                 self._heirs.add(index)
                 self.environment.fault_count["inheritance"] += index not in heirs
             has_plan = router.status.kind is ForwardingKind.PLAN
             is_reduced = inheritance.is_claimed or (inheritance.is_limited and has_plan)
+            version = router.status.version
+            declared_version = versions.get(index, version)
+            if inheritance.declaration:
+                self._declared_versions[index] = declared_version
+                is_reduced |= version != declared_version
             if is_reduced and fractions[index] and not router.is_paused:
                 self._claimed_since_s[index] = since_s = previous.get(index, now_s)
                 if now_s > since_s + RELEASE_DEADLINE_S:
                     raise InvariantError("release", now_s, f"{router.node} has {inheritance}")
+
+
+class PlanInheritanceSchedule(InheritanceSchedule):
+    """The controllers stop and return several times, so routers fail beside plans in force."""
+
+    fault_cycle_counts = (3, 4)
+
+    def _stop_controllers(self) -> None:
+        def stop_controllers() -> None:
+            for controller in self._list_controllers():
+                self.cluster.crash_process(controller, self._generator.uniform(0.5, 0.9) * period_s)
+            self.cluster.scheduler.call_later(self._generator.uniform(0, 2), self._stop_router)
+
+        period_s = 1.5 * self.settings.cycle_s
+        for index in range(self._fault_cycle_count * 2 // 3):
+            self.cluster.scheduler.call_later(3 + index * period_s, stop_controllers)

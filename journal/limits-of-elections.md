@@ -64,3 +64,14 @@ These designs were worked out for the others, and rejected without being built.
 
 A running router without circuits is a member, but it adopted an announcement only with an adjacency, as evidence that its clock had not stopped. The leader then took the
 generation for forgotten, and campaigned again every 3 s without end. A revoked router that returned got no plan, and a cycle carried 78% of central. Such a router now needs no adjacency.
+
+## A paused member that returns with a forgotten generation
+
+The proposal was that a member without a plan in force discards its generation when it is cut off, and changes its boot nonce. It was worked through against the code, and not built.
+
+- It would not fix `test_paused_member_without_the_revoked_allowance_stops_no_router_when_it_resumes`. That member has a plan in force, from before the generation.
+- "Its plan's election ID is below the generation's" is unsafe. A revocation is repeated in each cycle, so that plan can hold what the previous generation revoked, and only the latest generation is kept.
+  The record would have to say whether any generation was revoking when the plan was accepted.
+- The nonce refuses a plan in flight, but not one that is being written. That write would have to flood the generation again.
+
+So it needs a new stored field and two new rules inside the safety argument. It would save one router a wait for its next plan, after a pause and three restarts. Schedules reach that state about once in a thousand, and a few dozen could be run, which would have checked nothing.

@@ -51,8 +51,7 @@ The sibling schedules seldom reach a safe plan, so `--inheritance` stops the con
 
 ## What is left
 
-- **Plans.** For the first three to four cycles of an outage the routers have plans, and an heir does not know its sibling's. It would need every plan of every sibling before that sibling acknowledged it.
-  Falling back early costs the whole slice about 2.5%, which is more than one router's loss.
+- **Plans.** An heir does not know its sibling's plan. [A later design](inheriting-on-plans.md) covers a failure in the first three to four cycles of an outage.
 - **A sibling that runs but is `empty`** is in service by link state, so nobody claims its allowance.
 - **Transit.** A failed router's transit traffic needs allowance on detours, which inheritance does not give. That is four fifths of a failure's loss.
 - **Slow flooding.** An heir waits 1 s before its request, and a router 2 s before it ignores a lost heir. Routers behind a cut that they have not detected by then could exceed the share for one flood after its heal. Policers drop the excess.

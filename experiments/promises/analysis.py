@@ -105,20 +105,18 @@ class Audit:
         return len(self.deployments) > 1 and not self.record.commands
 
     def may_inherit(self, router, time_s):
-        """Return whether its site has just had a router on a safe plan, and one out of service."""
+        """Return whether a sibling was just out of service, on safe plans or with no controller."""
         start_s, site = time_s - MAX_INHERITANCE_S, self.topology.router_site[router]
         siblings = self.topology.find_site_routers(site)
         drained_routers = (self.find_intent(each)["router_drain"] for each in (start_s, time_s))
         is_absent = any(not each.isdisjoint(siblings) for each in drained_routers)
         is_absent |= self.has_fault([NodeId(Role.ROUTER, e) for e in siblings], start_s, time_s)
-        return (
-            len(siblings) > 1
-            and is_absent
-            and any(
-                start_s < call.received_s <= time_s and call.reply.status.kind == "safe"
-                for each in siblings
-                for call in self.replies[each]
-            )
+        if len(siblings) == 1 or not is_absent:
+            return False
+        return not self.has_controller(self.router_slice[router], start_s, time_s) or any(
+            start_s < call.received_s <= time_s and call.reply.status.kind == "safe"
+            for each in siblings
+            for call in self.replies[each]
         )
 
     def has_wrong_clock(self, call):

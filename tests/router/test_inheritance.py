@@ -1,4 +1,4 @@
-"""Routers on safe plans use an absent sibling's allowance. Every event checks the slice's share."""
+"""Routers use an absent sibling's allowance. Every event checks the slice's share."""
 
 from dataclasses import replace
 from functools import partial
@@ -13,7 +13,7 @@ from checking.siblings import build_sibling_network
 from geltrun.controller.core import Controller
 from geltrun.model.intent import IntentKind
 from geltrun.model.node import NodeId, Role
-from geltrun.model.plan import ForwardingKind
+from geltrun.model.plan import Allowance, ForwardingKind, Routing
 from geltrun.router.inheritance import NO_INHERITANCE, RESIDUAL_FRACTION, Inheritance
 from geltrun.storage.deployment import read_router_config, write_deployment
 from tests.controller.scripted_cluster import ScriptedEnvironment, run_seconds
@@ -71,6 +71,19 @@ def test_heirs_divide_the_allowance_of_a_failed_sibling(site):
     site.check_heirs()
     run_seconds(site.cluster, 100)
     site.check_heirs()
+
+
+@pytest.mark.parametrize("has_plans", [False, True])
+def test_heirs_inherit_from_a_sibling_that_fails_together_with_a_neighbour(has_plans):
+    site = Site(has_controllers=has_plans, slices=(0, 1))
+    if has_plans:
+        site.cluster.stop_controller(site.controller)
+    heads = site.topology.arc_head[site.topology.find_outgoing_arcs(site.absent)].tolist()
+    for router in site.absent, min(set(heads) - set(site.heirs)):
+        site.stop_router(router)
+    run_seconds(site.cluster, 7)
+    inheritances = [site.cluster.routers[heir].core.forwarding.inheritance for heir in site.heirs]
+    assert all(each.absent_routers or each.inherited_part for each in inheritances)
 
 
 @pytest.mark.parametrize("have_heirs_failed", [False, True])
@@ -152,11 +165,82 @@ def test_a_drain_is_not_complete_while_a_safe_plan_ends_at_the_router():
     assert all(site.absent in e.core.get_operational_state().transit_sites for e in senders)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an heir knows only safe allowances")
 def test_heirs_divide_the_planned_allowance_of_a_failed_sibling():
     site = Site(has_controllers=True)
     site.cluster.stop_controller(site.controller)
     total = sum(site.get_allowance(heir).sum() for heir in site.heirs)
+    is_used = sum(site.get_allowance(heir) for heir in site.heirs) > 0
     site.stop_router(site.absent)
+    run_seconds(site.cluster, 10)
+    assert sum(site.get_allowance(heir).sum() for heir in site.heirs) > 1.1 * total
+    held = sum(site.get_allowance(router) for router in site.cluster.routers)
+    share = site.deployment.share[site.slice_index]
+    assert np.all(held[is_used] >= (0.999 - RESIDUAL_FRACTION) * share[is_used])
+
+
+@pytest.fixture
+def planned_site():
+    """The heirs have plans, and use the remainder of the share."""
+    site = Site(has_controllers=True)
+    site.cluster.stop_controller(site.controller)
+    site.planned_allowances = {each: site.get_allowance(each) for each in site.cluster.routers}
+    site.stop_router(site.absent)
+    run_seconds(site.cluster, 6)
+    assert all(
+        site.cluster.routers[e].core.forwarding.inheritance.inherited_part for e in site.heirs
+    )
+    return site
+
+
+@pytest.mark.parametrize("have_heirs_failed", [False, True])
+def test_a_router_that_returns_regains_its_planned_allowance(planned_site, have_heirs_failed):
+    site = planned_site
+    for heir in site.heirs * have_heirs_failed:
+        site.stop_router(heir)
+    site.cluster.start_router(site.absent)
+    run_seconds(site.cluster, 5)
+    for router in site.cluster.routers:
+        assert np.all(site.get_allowance(router) >= site.planned_allowances[router] - 1e-12)
+
+
+def test_heirs_with_plans_go_on_to_inherit_the_safe_allowance(planned_site):
+    run_seconds(planned_site.cluster, 4 * SETTINGS.cycle_s)
+    planned_site.check_heirs()
+
+
+@pytest.mark.parametrize("is_heir_reached", [True, False])
+def test_a_returning_controller_ends_the_declarations(planned_site, is_heir_reached):
+    site = planned_site
+    if not is_heir_reached:
+        site.environment.delays_s[NodeId(Role.ROUTER, site.heirs[0])] = None
+    site.cluster.start_controller(site.controller.machine)
+    run_seconds(site.cluster, 10)
+    assert site.list_inheritances() == {NO_INHERITANCE}
+
+
+def test_a_declaration_limits_a_later_plan(planned_site):
+    core = planned_site.cluster.routers[planned_site.heirs[0]].core
+    inheritance = core.forwarding.inheritance._replace(inherited_part=b"")
+    routing = Routing(core.policies, Allowance.from_dense(core.config.share))
+    allowance = inheritance.apply_declaration(routing, core.config).allowance
+    expected = planned_site.planned_allowances[planned_site.heirs[0]]
+    assert allowance.to_dense(len(expected)) == pytest.approx(expected, abs=2**-16)
+
+
+def test_a_failure_beside_a_working_controller_floods_no_claim():
+    site = Site(has_controllers=True)
+    site.stop_router(site.absent)
+    run_seconds(site.cluster, SETTINGS.cycle_s)
+    assert not site.cluster.routers[site.heirs[0]].synchronizer.database.share_records
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a failed sibling has heirs")
+def test_heirs_divide_the_planned_allowance_of_a_drained_sibling():
+    site = Site(has_controllers=True)
+    site.cluster.stop_controller(site.controller)
+    total = sum(site.get_allowance(heir).sum() for heir in site.heirs)
+    heir = site.cluster.routers[site.heirs[0]]
+    write = build_write(IntentKind.ROUTER_DRAIN, site.absent)
+    heir.run_step(partial(heir.core.receive_intent, write))
     run_seconds(site.cluster, 10)
     assert sum(site.get_allowance(heir).sum() for heir in site.heirs) > 1.1 * total

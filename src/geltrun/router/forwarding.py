@@ -240,7 +240,8 @@ class Forwarding:
             or self.inheritance != self._inputs.inheritance
         ):
             self.inheritance = self._inputs.inheritance
-            self._budget = RoutingBudget(config, self._select_routing(), self._budget)
+            routing = self.inheritance.apply_declaration(self._select_routing(), config)
+            self._budget = RoutingBudget(config, routing, self._budget)
             self._fit = None
         policies, previous = self._fit_policies(self._budget, now_s), self._policies
         if kind is not ForwardingKind.REPAIR or not (

@@ -1,4 +1,4 @@
-"""Lets routers on safe plans use the allowance of a sibling that is out of service. No I/O.
+"""Lets routers use the allowance of a sibling that is out of service. No I/O.
 
 A controller would move that allowance. Without one, each remaining sibling is an *heir*, and floods
 a *claim* that names the absent routers. While a router knows the claim and can reach its heir, it
@@ -17,11 +17,19 @@ the bundle, and the heir learns that the router has not accepted it. The states 
     request, claim --other absent routers, a plan, a migration or a resynchronization--> idle
 
 A *request* names no router and limits none, so a slice whose controller works is not disturbed.
+
+An heir with a plan in force does not know what its failed sibling held. Its *plan claim* names all
+routers of the slice that it cannot reach, and limits those as above. Every other one accepts it
+with a *declaration* of its plan's allowance, and holds at most that, whatever plan it gets, while
+it knows a plan claim. So the remainder of the share is free, whatever a controller has sent. Heirs
+have accepted each other's claims, so each divides its remainder by at least their number. No router
+takes part once a controller has fenced it or sent it a plan since the failure.
+
 See journal/sibling-inheritance.md.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import replace
 from functools import lru_cache
 from typing import NamedTuple
@@ -34,8 +42,15 @@ from geltrun.model.deployment import RouterConfig
 from geltrun.model.ingress import find_routers_with_exit
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import ShareRecord
-from geltrun.model.plan import Allowance, ForwardingKind
+from geltrun.model.plan import Allowance, ForwardingKind, Plan, Routing
 from geltrun.model.topology import Topology
+from geltrun.router.declarations import (
+    Declaration,
+    declare_allowance,
+    decode_declaration,
+    divide_remainder,
+)
+from geltrun.router.lease import RouterRecord
 from geltrun.router.shares.flooded import RecordKind
 from geltrun.router.shares.timing import FLOODING_BOUND_S
 
@@ -46,12 +61,31 @@ REQUEST_DELAY_S = FLOODING_BOUND_S
 CONFIRMATION_TIMEOUT_S = 3 * FLOODING_BOUND_S
 # A router withdraws its acceptance this long before it ignores an heir that it cannot reach.
 RELEASE_DELAY_S = 2 * FLOODING_BOUND_S
+# A working controller has fenced the routers by then, to revoke the failed one.
+PLAN_REQUEST_DELAY_S = 4 * FLOODING_BOUND_S
+
+# Version 0.6.0 reads these as a request and as a claim. It declares nothing, so it confirms no plan
+# request, and a plan claim limits it only if the claim names it.
+_PLAN_REQUEST, _PLAN_CLAIM_MARK = encode_value("plan"), -1
 
 
 class Inheritance(NamedTuple):
     is_limited: bool = False  # to the safe allowance
     is_claimed: bool = False  # the router itself is absent
-    absent_routers: tuple[int, ...] = ()  # those from which it inherits
+    absent_routers: tuple[int, ...] = ()  # those whose safe allowances it inherits
+    declaration: Declaration = ()  # it limits every allowance
+    inherited_part: bytes = b""  # float64[arc], of the share; under a confirmed plan claim
+
+    def apply_declaration(self, routing: Routing, config: RouterConfig) -> Routing:
+        """Return what replaces ``routing``, in any lease state."""
+        if not self.declaration:
+            return routing
+        share = config.share
+        fraction = share * decode_declaration(self.declaration, len(share))
+        fraction = np.minimum(fraction, routing.allowance.to_dense(len(share)))
+        if self.inherited_part:
+            fraction += share * np.frombuffer(self.inherited_part)
+        return Routing(routing.policies, Allowance.from_dense(fraction))
 
     def compute_allowance(self, safe_allowance: Allowance, config: RouterConfig) -> Allowance:
         """Return what replaces ``safe_allowance``."""
@@ -69,15 +103,20 @@ NO_INHERITANCE = Inheritance()
 
 
 def find_absent_routers(
-    config: RouterConfig, topology: Topology, link_state: LinkState
+    config: RouterConfig,
+    topology: Topology,
+    link_state: LinkState,
+    unreachable_routers: Collection[int] = (),
 ) -> tuple[int, ...]:
-    """Return the siblings to inherit from: none in a migration, or if the router has no traffic."""
+    """Return the siblings to inherit from: none in a migration, or if the router has no traffic.
+
+    Link state still shows the link between two routers that have failed together as up.
+    """
     if config.other or not config.sibling_fractions:
         return ()
     site = topology.router_site.item(config.router)
-    routers = find_routers_with_exit(
-        topology, site, link_state.down_links, link_state.withdrawn_routers
-    )
+    closed_routers = link_state.withdrawn_routers.union(unreachable_routers)
+    routers = find_routers_with_exit(topology, site, link_state.down_links, closed_routers)
     is_in_service = config.router in routers
     return tuple(sorted(config.sibling_fractions.keys() - routers)) if is_in_service else ()
 
@@ -92,68 +131,167 @@ class SiblingClaims:
         self.inheritance = NO_INHERITANCE
         self.next_deadline_s = math.inf
         self._unreachable_since_s: dict[int, float] = {}  # by heir
-        self._absent_routers: tuple[int, ...] = ()
-        self._claim: ShareRecord | None = None  # the request or claim for those
+        self._named: tuple[int, ...] = ()  # the payload of its claim
+        self._claim: ShareRecord | None = None  # the request or claim for that
         self._waiting_since_s = math.inf  # for the request, or for the claim's confirmation
+        self._progress: tuple[int, int] | None = None  # the record's election ID and version
+        self._controlled_at_s = -math.inf  # when those last changed
+        self._failed_siblings: set[int] = set()
+        self._failed_at_s: dict[int, float] = {}  # by heir with a plan; when its sibling failed
 
     def advance(
-        self, config: RouterConfig, kind: ForwardingKind, admits_traffic: bool, now_s: float
+        self, config: RouterConfig, record: RouterRecord, admits_traffic: bool, now_s: float
     ) -> None:
-        self.next_deadline_s = math.inf
-        claimed_routers, claim_ids = self._follow_claims(config, now_s)
-        claim_ids = () if kind is ForwardingKind.PLAN else claim_ids
-        if claim_ids != self._get_accepted_ids(self._router):
-            self._flood_record(RecordKind.ACCEPTANCE, encode_value(claim_ids), now_s)
-        is_claimed = self._router in claimed_routers
-        is_heir = kind is ForwardingKind.SAFE and admits_traffic and not is_claimed
-        topology, link_state = self._database.topology, self._database.link_state
-        absent_routers = find_absent_routers(config, topology, link_state) if is_heir else ()
-        is_confirmed = self._advance_own_claim(config, absent_routers, now_s)
-        self.inheritance = Inheritance(
-            bool(claimed_routers), is_claimed, absent_routers if is_confirmed else ()
+        self.next_deadline_s, kind = math.inf, record.get_lease_state(now_s)[0]
+        if (progress := (record.election_id, record.version)) != (self._progress or progress):
+            self._controlled_at_s = now_s
+        self._progress, claims = progress, self._follow_claims(config, now_s)
+        names = [_decode_integers(claim.payload) for claim in claims]
+        is_claimed = any(self._router in each for each in names)
+        is_limited = is_claimed or any(each and each[0] != _PLAN_CLAIM_MARK for each in names)
+        plan = record.plan if kind is ForwardingKind.PLAN and not config.other else None
+        plan = plan if plan and plan.deployment_id == config.deployment_id else None
+        self._follow_failures(config, claims, now_s)
+        named: tuple[int, ...] = ()
+        if kind is ForwardingKind.SAFE and admits_traffic and not is_claimed:
+            named = self._find_absent_routers(config)
+        elif plan and admits_traffic and not is_limited and self._is_uncontrolled(self._router):
+            named = self._build_plan_claim(config)
+        is_confirmed = self._advance_own_claim(config, named, now_s)
+        declaration = self._accept_claims(config, claims, kind, plan, now_s)
+        self.inheritance = Inheritance(is_limited, is_claimed, declaration=declaration)
+        if is_confirmed and named[0] == _PLAN_CLAIM_MARK:
+            part = self._compute_inherited_part(config, claims)
+            self.inheritance = self.inheritance._replace(inherited_part=part)
+        elif is_confirmed:
+            self.inheritance = self.inheritance._replace(absent_routers=named)
+
+    def _follow_failures(
+        self, config: RouterConfig, claims: list[ShareRecord], now_s: float
+    ) -> None:
+        """Date the failure behind each plan claim or request, and that of its own siblings."""
+        previous, siblings = self._failed_at_s, self._find_unreachable_siblings(config)
+        # The request's delay is rounded down, for the time that flooding has taken.
+        failed_at_s = now_s - PLAN_REQUEST_DELAY_S + FLOODING_BOUND_S
+        heirs = [claim.origin for claim in claims if _is_for_plans(claim)]
+        self._failed_at_s = {heir: previous.get(heir, failed_at_s) for heir in heirs}
+        if siblings and not self._find_absent_routers(config):
+            siblings = set()
+        if siblings:
+            is_new = not siblings <= self._failed_siblings
+            self._failed_at_s[self._router] = now_s if is_new else previous[self._router]
+        self._failed_siblings = siblings
+
+    def _find_unreachable_siblings(self, config: RouterConfig) -> set[int]:
+        if config.other or not (config.sibling_fractions and self._database.link_state.down_links):
+            return set()
+        is_reachable = self._database.find_reachable_routers(self._router)
+        return {router for router in config.sibling_fractions if not is_reachable[router]}
+
+    def _find_absent_routers(self, config: RouterConfig) -> tuple[int, ...]:
+        database, routers = self._database, self._find_unreachable_siblings(config)
+        return find_absent_routers(config, database.topology, database.link_state, routers)
+
+    def _build_plan_claim(self, config: RouterConfig) -> tuple[int, ...]:
+        """A minority makes none. It would stop most of its slice for a round trip at the heal."""
+        is_reachable = self._database.find_reachable_routers(self._router)
+        members = _list_members(config)
+        routers = [router for router in members if not is_reachable[router]]
+        return (_PLAN_CLAIM_MARK, *routers) if 2 * len(routers) <= len(members) else ()
+
+    def _is_uncontrolled(self, heir: int) -> bool:
+        """Return whether this router has had no fence or plan since ``heir`` lost a sibling."""
+        return self._controlled_at_s < self._failed_at_s.get(heir, -math.inf)
+
+    def _accept_claims(
+        self,
+        config: RouterConfig,
+        claims: list[ShareRecord],
+        kind: ForwardingKind,
+        plan: Plan | None,
+        now_s: float,
+    ) -> Declaration:
+        """Return its declaration. That is read from the database, and so outlasts a restart."""
+        accepted_claims = [
+            claim
+            for claim in claims
+            if claim.origin not in self._unreachable_since_s
+            and (
+                plan and self._is_uncontrolled(claim.origin)
+                if _is_for_plans(claim)
+                else kind is not ForwardingKind.PLAN
+            )
+        ]
+        own_claims = [self._claim] if self._claim else []
+        previous = self._get_acceptance(self._router)
+        declaration = previous.declaration
+        if not any(map(_is_plan_claim, claims + own_claims)):
+            declaration = ()
+        elif plan and not declaration and any(map(_is_plan_claim, accepted_claims + own_claims)):
+            declaration = declare_allowance(plan.routing.allowance, config.share)
+        claim_ids = sorted(claim.claim_id for claim in accepted_claims)
+        if any(claim.payload == _PLAN_REQUEST for claim in accepted_claims):
+            claim_ids.append(_PLAN_CLAIM_MARK)
+        if (tuple(claim_ids), declaration) != previous:
+            payload = encode_value((*claim_ids, *declaration))
+            self._flood_record(RecordKind.ACCEPTANCE, payload, now_s)
+        return declaration
+
+    def _compute_inherited_part(self, config: RouterConfig, claims: list[ShareRecord]) -> bytes:
+        payloads = {
+            router: self._get_record(router, RecordKind.ACCEPTANCE).payload
+            for router in _list_members(config)
+            if router not in self._named
+        }
+        heirs = (e.origin for e in claims if _is_plan_claim(e) and e.origin in payloads)
+        return _divide_remainder(
+            payloads[self._router],
+            tuple(payloads[heir] for heir in heirs),
+            tuple(payloads.values()),
+            len(config.share),
         )
 
-    def _follow_claims(
-        self, config: RouterConfig, now_s: float
-    ) -> tuple[set[int], tuple[int, ...]]:
-        """Return the routers that other heirs of the slice name, and the IDs to accept."""
-        claimed_routers, claim_ids = set[int](), list[int]()
+    def _follow_claims(self, config: RouterConfig, now_s: float) -> list[ShareRecord]:
+        """Return the requests and claims of the slice's other heirs that bind this router."""
+        claims = []
         previous, self._unreachable_since_s = self._unreachable_since_s, {}
         for heir, claim in self._database.claims.items():
             if heir == self._router or heir not in _list_members(config):
                 continue
-            if self._database.find_reachable_routers(self._router)[heir]:
-                claim_ids.append(claim.claim_id)
-            else:  # The minimum bounds the delay after a backward step of the clock.
+            if not self._database.find_reachable_routers(self._router)[heir]:
+                # The minimum bounds the delay after a backward step of the clock.
                 self._unreachable_since_s[heir] = since_s = min(previous.get(heir, now_s), now_s)
                 if self._has_elapsed(since_s + RELEASE_DELAY_S, now_s):
                     continue
-            claimed_routers.update(_decode_integers(claim.payload))
-        return claimed_routers, tuple(sorted(claim_ids))
+            claims.append(claim)
+        return claims
 
     def _advance_own_claim(
-        self, config: RouterConfig, absent_routers: tuple[int, ...], now_s: float
+        self, config: RouterConfig, named: tuple[int, ...], now_s: float
     ) -> bool:
-        """Return whether a claim of ``absent_routers`` is confirmed."""
+        """Return whether a claim with the payload ``named`` is confirmed."""
         claim = self._database.claims.get(self._router)
-        if absent_routers != self._absent_routers or claim != self._claim:
-            self._absent_routers, self._claim, self._waiting_since_s = absent_routers, None, now_s
+        if named != self._named or claim != self._claim:
+            self._named, self._claim, self._waiting_since_s = named, None, now_s
             if claim:
                 self._flood_record(RecordKind.CLAIM, b"", now_s)
-        if not absent_routers:
+        if not named:
             return False
+        request, delay_s = encode_value(()), REQUEST_DELAY_S
+        if named[0] == _PLAN_CLAIM_MARK:
+            request, delay_s = _PLAN_REQUEST, PLAN_REQUEST_DELAY_S
         self._waiting_since_s = since_s = min(self._waiting_since_s, now_s)
         if self._claim is None:
-            if self._has_elapsed(since_s + REQUEST_DELAY_S, now_s):
-                self._flood_claim((), now_s)
+            if self._has_elapsed(since_s + delay_s, now_s):
+                self._flood_claim(request, now_s)
         elif not _decode_integers(self._claim.payload):
             if self._is_confirmed(config, self._claim):
-                self._flood_claim(absent_routers, now_s)
+                self._flood_claim(encode_value(named), now_s)
         elif self._is_confirmed(config, self._claim):
             self._waiting_since_s = math.inf
             return True
         elif self._has_elapsed(since_s + CONFIRMATION_TIMEOUT_S, now_s):
-            self._flood_claim((), now_s)
+            self._flood_claim(request, now_s)
         return False
 
     def _is_confirmed(self, config: RouterConfig, claim: ShareRecord) -> bool:
@@ -161,7 +299,7 @@ class SiblingClaims:
         routers = [
             router
             for router in _list_members(config)
-            if router != self._router and claim_id not in self._get_accepted_ids(router)
+            if router != self._router and not self._get_acceptance(router).confirms(claim)
         ]
         if not routers or database.find_reachable_routers(self._router)[routers].any():
             return not routers
@@ -181,16 +319,16 @@ class SiblingClaims:
             self.next_deadline_s = min(self.next_deadline_s, deadline_s)
         return now_s >= deadline_s
 
-    def _get_accepted_ids(self, router: int) -> tuple[int, ...]:
-        return _decode_integers(self._get_record(router, RecordKind.ACCEPTANCE).payload)
+    def _get_acceptance(self, router: int) -> "_Acceptance":
+        return _decode_acceptance(self._get_record(router, RecordKind.ACCEPTANCE).payload)
 
     def _get_record(self, router: int, kind: RecordKind) -> ShareRecord:
         default = ShareRecord(router, int(kind), 0, b"")
         return self._database.share_records.get(default.key, default)
 
-    def _flood_claim(self, routers: tuple[int, ...], now_s: float) -> None:
+    def _flood_claim(self, payload: bytes, now_s: float) -> None:
         """The next step echoes and checks it."""
-        self._claim = self._flood_record(RecordKind.CLAIM, encode_value(routers), now_s)
+        self._claim = self._flood_record(RecordKind.CLAIM, payload, now_s)
         self._waiting_since_s = self.next_deadline_s = now_s
 
     def _flood_record(self, kind: RecordKind, payload: bytes, now_s: float) -> ShareRecord:
@@ -199,6 +337,45 @@ class SiblingClaims:
         sequence = max(known.sequence + 1, int(1000 * now_s))
         self._flood([record := replace(known, sequence=sequence, payload=payload)])
         return record
+
+
+class _Acceptance(NamedTuple):
+    claim_ids: tuple[int, ...]  # with _PLAN_CLAIM_MARK if one is of a plan request
+    declaration: Declaration
+
+    def confirms(self, claim: ShareRecord) -> bool:
+        if claim.payload == _PLAN_REQUEST and _PLAN_CLAIM_MARK not in self.claim_ids:
+            return False
+        has_declaration = bool(self.declaration) or not _is_plan_claim(claim)
+        return has_declaration and claim.claim_id in self.claim_ids
+
+
+def _is_plan_claim(claim: ShareRecord) -> bool:
+    return _decode_integers(claim.payload)[:1] == (_PLAN_CLAIM_MARK,)
+
+
+def _is_for_plans(claim: ShareRecord) -> bool:
+    return claim.payload == _PLAN_REQUEST or _is_plan_claim(claim)
+
+
+@lru_cache(maxsize=256)
+def _decode_acceptance(payload: bytes) -> _Acceptance:
+    values = _decode_integers(payload)
+    return _Acceptance(tuple(e for e in values if e < 0), tuple(e for e in values if e >= 0))
+
+
+@lru_cache(maxsize=16)
+def _divide_remainder(
+    own: bytes, other_heirs: tuple[bytes, ...], members: tuple[bytes, ...], arc_count: int
+) -> bytes:
+    """The arguments are payloads of acceptances. The named routers keep a residual allowance."""
+    (declaration,), heirs, declarations = (
+        [_decode_acceptance(payload).declaration for payload in payloads]
+        for payloads in ((own,), other_heirs, members)
+    )
+    return divide_remainder(
+        declaration, heirs, declarations, RESIDUAL_FRACTION, arc_count
+    ).tobytes()
 
 
 @lru_cache(maxsize=1)

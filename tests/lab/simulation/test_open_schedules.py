@@ -1,7 +1,6 @@
 """Fault schedules that have violated an invariant; see journal/causes-of-failing-schedules.md.
 
-A change of the protocol shifts a schedule's random draws, so a pass proves no fix. The bug behind
-96002657 remains, as ``test_the_floor_ends_within_the_deadline_after_a_late_heal`` shows.
+A change of the protocol shifts a schedule's random draws, so a pass proves no fix.
 """
 
 import pytest
