@@ -46,6 +46,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Repairs without a gain send no plans](repairs-without-gain.md)
 - [Planning for several routers per site](room-for-siblings.md)
 - [Inheriting a sibling's safe allowance](sibling-inheritance.md)
+- [Inheriting while plans are in force](inheriting-on-plans.md)
 - [Moving a site's allowances before its traffic](handover-between-siblings.md)
 - [What a shift of traffic costs on `fleet`](shift-on-the-fleet.md)
 - [Conflicts between priorities and reserves](priorities-and-reserves.md)

@@ -10,12 +10,14 @@
 - [An added router had no grants until `finish`](added-router-refuses-grants.md)
 - [An added router reopened a drained site](added-router-reopens-drained-site.md)
 - [An added site made a harmless recabling fail its check](added-site-refuses-harmless-recabling.md)
+- [Nobody inherited from a router that failed together with a neighbour](adjacent-failure-prevents-inheritance.md)
 - [All paths of a pair ended at one router](backups-end-at-one-router.md)
 - [An empty switch reported no traffic, and so no loss](empty-switch-reports-no-traffic.md)
 - [The guide's driver raised the alert for rate limits](example-driver-fires-rate-limit-alert.md)
 - [The guide's driver kept its first capacities, and showed idle links](example-driver-keeps-old-capacities.md)
 - [Counters by class made the guide's driver unreadable](example-driver-with-classes-is-unreachable.md)
 - [A device with expired policies was shown as admitting traffic](expired-device-is-shown-as-admitting.md)
+- [Each change of link state deferred the end of the floor](floor-deadline-slides.md)
 - [A hung switch attracted traffic for 7.6 s](hung-switch-attracts-transit.md)
 - [Removing a link without a signal ended both of its agents](rollback-of-failed-circuit-crashes-routers.md)
 - [Routers that swapped all arcs admitted nothing between two plans](swap-stops-routers.md)
