@@ -329,3 +329,15 @@ def test_siblings_carry_a_drained_routers_traffic_on_safe_plans(tmp_path, networ
     for name, reference, rates in ("plans", [drain], outbound), ("stop", [*kills, stop], traffic):
         safe_gbps = compute_lost_gbps(f"safe-{name}", [*kills, drain], rates)
         assert safe_gbps - compute_lost_gbps(name, reference, rates) < max_added_gbps
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sibling's allowances are small")
+def test_traffic_to_a_drained_routers_site_moves_to_its_sibling_on_safe_plans(tmp_path, network):
+    def compute_lost_gbps(name, faults):
+        cycle = run_scenario(network, tmp_path / name, faults, load=0.6)[1]["cycles"][1]
+        return cycle["optimum_gbps"] - cycle["delivered_gbps"]
+
+    kills = [Fault(FaultKind.CONTROLLER_KILL, index, 0) for index in range(2)]
+    drain = Fault(FaultKind.ROUTER_DRAIN, 10, 0, offset_s=10.0)
+    added_gbps = compute_lost_gbps("safe", [*kills, drain]) - compute_lost_gbps("plans", [drain])
+    assert added_gbps < 1e-3 * network[0].traffic.rate_gbps.sum()

@@ -10,7 +10,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from harness.faults import fail_store_writes
 from harness.ring_cluster import RingCluster
-from harness.workspace import IS_CONTROL, require_condition, run_reproduction
+from harness.workspace import IS_CONTROL, HarnessError, require_condition, run_reproduction
 
 SITE = 3
 ROUTER = f"router-{SITE}"
@@ -33,6 +33,8 @@ def run_test(workspace):
         for _ in range(DURATION_S):
             time.sleep(1)
             cluster.print_states()
+        if not IS_CONTROL and "cannot write" not in cluster.read_output(ROUTER):
+            raise HarnessError(f"no write of {ROUTER} failed")
         has_plan = cluster.has_plan(SITE)
         return not has_plan, (
             f"expected: {ROUTER} admits traffic {DURATION_S} s after its start; "
