@@ -328,6 +328,12 @@ def test_circuit_ids_that_pandas_wrote_as_floats_are_integers(import_links):
     assert import_links(text).circuit_ids == {0: "1007", 2: "x1.0"}
 
 
+@pytest.mark.parametrize("spelling", ["New  York", "New York\u200b"])
+def test_invisible_difference_makes_no_second_site(import_links, spelling):
+    with pytest.raises(api.InputError, match="'New York', as in an earlier row"):
+        import_links(f"source,target,capacity_gbps\nNew York,B,10\n{spelling},C,10")
+
+
 def test_both_ends_of_one_providers_circuit_are_one_link(import_links):
     text = "cid,provider,source,target,capacity_gbps\n1,P1,A,B,10\n1,p1,B,A,10"
     assert import_links(text).circuit_ids == {0: "1"}

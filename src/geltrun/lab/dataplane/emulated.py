@@ -21,6 +21,7 @@ from geltrun.model.ingress import IngressReport, IngressState
 from geltrun.model.link_state import select_own_links
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import PolicyTable
+from geltrun.model.topology import Topology
 from geltrun.node.context import NodeContext
 from geltrun.node.timer import DeadlineTimer
 from geltrun.protocols.rpc.forwarding_messages import decode_conditions, decode_flow_update
@@ -34,6 +35,21 @@ from geltrun.router.pauses import MIN_PAUSE_S
 MAX_SCHEDULED_CONDITIONS = 256
 MAX_PAST_CONDITIONS = 8
 COUNTER_RENEWAL_INTERVAL_S = MIN_PAUSE_S / 3
+
+
+def find_lost_siblings(
+    topology: Topology, router: int, down_links: Collection[int]
+) -> frozenset[int]:
+    """Return those that no live path leads to. A link between two paused routers stays up."""
+    siblings = set(topology.find_site_routers(topology.router_site[router])) - {router}
+    if not (siblings and down_links):
+        return frozenset()
+    is_live = topology.find_connecting_arcs(topology.select_known_links(down_links))
+    siblings.difference_update(topology.arc_head[is_live & (topology.arc_tail == router)].tolist())
+    if not siblings:  # Most are neighbours, which saves the search.
+        return frozenset()
+    is_reachable = topology.find_reachable_routers([router], is_live)
+    return frozenset(each for each in siblings if not is_reachable[each])
 
 
 class EmulatedDataPlane(DataPlane):
@@ -61,7 +77,6 @@ class EmulatedDataPlane(DataPlane):
         self._counters_renewed_at_s = -math.inf
         self._ingress_report = IngressReport(IngressState.UNREADY)
         self._ingress_changed = asyncio.Event()
-        self._sibling_links = self._topology.find_sibling_links(config.router)
         self.flow_receiver = StreamReceiver(
             context,
             forwarding_pb2.FlowUpdate,
@@ -163,8 +178,7 @@ class EmulatedDataPlane(DataPlane):
 
     def set_link_state(self, down_links: Collection[int], now_s: float) -> None:
         self.forwarder.set_link_state(down_links, now_s)
-        sibling_links = self._sibling_links.items()
-        lost = frozenset(each for each, links in sibling_links if links.issubset(down_links))
+        lost = find_lost_siblings(self._topology, self.config.router, down_links)
         self._set_ingress_report(replace(self._ingress_report, lost_siblings=lost))
         self._reschedule_timer()
 

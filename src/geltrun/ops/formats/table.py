@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from itertools import chain, compress, islice, repeat
 from pathlib import Path
 from typing import NamedTuple
-from unicodedata import normalize
+from unicodedata import category, normalize
 
 from geltrun.model.errors import InputError
 from geltrun.model.limits import check_count
@@ -154,7 +154,8 @@ def fold_spelling(name: str) -> str:
 
 def record_spelling(spellings: dict[str, str], row: Row, column: str, name: str) -> None:
     """Add ``name`` to ``spellings``, by folded spelling. A second spelling would split it."""
-    spelling = spellings.setdefault(fold_spelling(name), name)
+    visible_name = "".join(each for each in name if category(each) != "Cf")
+    spelling = spellings.setdefault(" ".join(fold_spelling(visible_name).split()), name)
     if spelling != name:
         raise row.build_error(column, f"{spelling!r}, as in an earlier row")
 
