@@ -688,3 +688,9 @@
 - [Three tests that failed now and then](three-races-in-tests.md)
 - [A relay's failure interrupted the loans of distant borrowers](relay-failover-ends-distant-loans.md)
 - [A heal between two leaders violates the throughput promise](heal-with-two-leaders-violates-throughput.md)
+- [A router that failed together with a neighbour stayed in service](adjacent-failure-keeps-sibling-in-service.md)
+- [A partition was dated from its timeout](partition-is-dated-from-timeout.md)
+- [A run had one deployment's latencies and groups throughout](evaluation-uses-one-deployments-latencies.md)
+- [A deployment that descended from an unused one reversed a resize](chained-provision-reverses-resize.md)
+- [A fresh import ended a drain by renaming the circuit](reimport-renames-drained-circuit.md)
+- [A second spelling of a group escaped its drain](circuit-add-splits-group-by-case.md)
