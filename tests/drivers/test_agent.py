@@ -5,7 +5,7 @@ import math
 import time
 from contextlib import asynccontextmanager
 from dataclasses import replace
-from itertools import count
+from itertools import count, groupby
 from unittest.mock import Mock
 
 import numpy as np
@@ -150,7 +150,8 @@ async def test_traffic_continues_while_each_agent_restarts(tmp_path):
 async def test_the_log_marks_the_time_in_which_a_device_lacks_its_policies(tmp_path):
     def list_changes():
         path = cluster.directory.get_event_log_path("router-0")
-        return [each.is_readable for each in read_events(path, [DriverStatusChanged])]
+        values = (each.is_readable for each in read_events(path, [DriverStatusChanged]))
+        return [value for value, _ in groupby(values)]  # A start is unreadable, and then behind.
 
     async with start_cluster(tmp_path) as cluster:
         await wait_until(lambda: list_changes() == [False, True])  # until its first state

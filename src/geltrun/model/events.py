@@ -187,7 +187,8 @@ class OfferedRatesChanged(Event, frozen=True):
 class DriverStatusChanged(Event, frozen=True):
     """A device became unreadable or fell behind, or recovered. A ``DriverStarted`` resets it."""
 
-    is_readable: bool
+    is_readable: bool  # and not behind
+    is_only_behind: bool = False  # its own measurements are valid
 
 
 class ConditionsApplied(Event, frozen=True):

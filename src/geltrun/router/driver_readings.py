@@ -37,16 +37,16 @@ class _DriverStatus:
     """
 
     def __init__(self, log: EventSink) -> None:
-        self._log, self._is_known, self._max_lag_s = log, True, 0.0
+        self._log, self._flags, self._max_lag_s = log, (True, False), 0.0
 
     def record_state(self, state: RouterState | None) -> None:
         is_known = state is not None and state.device_lag_s <= self._max_lag_s
         if is_known:
             self._max_lag_s = MAX_KNOWN_LAG_S
-        if is_known != self._is_known:
-            self._is_known = is_known
+        if (flags := (is_known, state is not None and not is_known)) != self._flags:
+            self._flags = flags
             self._log(
-                DriverStatusChanged(state.time_s if state else node_clock.read_time(), is_known)
+                DriverStatusChanged(state.time_s if state else node_clock.read_time(), *flags)
             )
 
 

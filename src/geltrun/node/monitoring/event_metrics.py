@@ -52,7 +52,7 @@ class MonitoredEventLog(BackgroundEventLog):
             case events.DriverStatusChanged():
                 self._policed_gigabits = self._compute_policed_gigabits(event.time_s)
                 self._load = self._load and replace(self._load, time_s=event.time_s)
-                self._is_load_known = event.is_readable
+                self._is_load_known = event.is_readable or event.is_only_behind
             case events.GrantsChanged():
                 self._grants = event
             case events.LeadershipChanged():
