@@ -19,6 +19,8 @@
 - [A device with expired policies was shown as admitting traffic](expired-device-is-shown-as-admitting.md)
 - [Each change of link state deferred the end of the floor](floor-deadline-slides.md)
 - [A hung switch attracted traffic for 7.6 s](hung-switch-attracts-transit.md)
+- [A device that was behind exported no policer drops](lagging-device-hides-policer-metric.md)
+- [A short read failure misdated cached counters for a minute](read-gap-inflates-cached-rate.md)
 - [Removing a link without a signal ended both of its agents](rollback-of-failed-circuit-crashes-routers.md)
 - [Routers that swapped all arcs admitted nothing between two plans](swap-stops-routers.md)
 - [`undrain --router` lost traffic without a word](undrain-predicts-no-loss.md)
