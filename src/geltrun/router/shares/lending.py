@@ -15,6 +15,7 @@ from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.shares import SliceClaims
 from geltrun.router.shares.bids import MAX_QUIET_TIME_S, BidHistory
 from geltrun.router.shares.floor import OVERLOAD_FACTOR
+from geltrun.router.shares.frozen import read_frozen_shares
 from geltrun.router.shares.link_reports import LinkReports
 from geltrun.router.shares.rounds import LATE_REPLY_FACTOR, MAX_REPLY_TIMEOUT_S
 from geltrun.router.shares.timing import MIN_BATCH_DELAY_S, ShareTiming
@@ -388,7 +389,9 @@ class SliceLending:
             rate_gbps *= has_rates[config.network.router_slice, None]
         self._job_gbps = rate_gbps
         constraints = config.network.build_path_constraints(view.link_state)
-        traffic = NetworkTraffic(rate_gbps, view.active_gbps, constraints, is_pooled)
+        if (held_share := read_frozen_shares(self._link_reports.database, config)) is not None:
+            held_share *= np.minimum(self.get_held_fractions(), 1.0)[:, None]
+        traffic = NetworkTraffic(rate_gbps, view.active_gbps, constraints, is_pooled, held_share)
         granted_share = np.where(granted_share > 0, granted_share, config.own_share)
         is_requested = bool(self._requested_digests) or self._bids.is_outdated
         keeps_solution = 0 not in self._requested_digests

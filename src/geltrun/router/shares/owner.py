@@ -22,6 +22,7 @@ from geltrun.model.shares import (
     decode_granted_share,
     quantize_shares,
 )
+from geltrun.router.shares.frozen import SLICE_MASK
 from geltrun.router.shares.records import (
     OwnerSet,
     RecordChecksum,
@@ -34,7 +35,6 @@ from geltrun.router.shares.view import NetworkView, ShareConfig
 from geltrun.te.shares.division import divide_arcs
 
 _MAX_CLAIM = 100.0  # of an arc's capacity; it keeps the division's sums finite
-_SLICE_MASK = 0xFF  # of a freeze ID; its other bits are a checksum of the freeze's record
 
 
 class ShareOwner:
@@ -80,7 +80,7 @@ class ShareOwner:
             if index >= len(self._target):
                 continue
             share = previous.get(freeze_id, self._target[index])
-            has_entry = any(each & _SLICE_MASK == index for each in flooded_units)
+            has_entry = any(each & SLICE_MASK == index for each in flooded_units)
             if freeze_id in flooded_units:
                 units[freeze_id] = flooded_units[freeze_id]
                 share = decode_granted_share(units[freeze_id], len(self._arcs))
@@ -207,7 +207,7 @@ class ShareOwner:
         retained = np.where(is_lending, self._retained_share, provisioned)
         held_share = np.zeros_like(provisioned)
         for freeze_id, share in self._frozen_share.items():
-            held_share[freeze_id & _SLICE_MASK] = resize_with_zeros(share, len(self._arcs))
+            held_share[freeze_id & SLICE_MASK] = resize_with_zeros(share, len(self._arcs))
         if len(self._held_fraction) == len(held_share):
             held_share *= np.minimum(self._held_fraction, 1.0)[:, None]
         claim, drained_share = self._claim * is_lending, self._target * view.is_drained[self._arcs]
@@ -231,5 +231,5 @@ def _list_relay_digests(relays: tuple[int, ...], cut_id: int) -> IntArray:
 def _find_freeze_id(record: IntentRecord, known_ids: Iterable[int]) -> int:
     """A repeated freeze, whose version has a ``step``, keeps the known ID of its slice."""
     index, is_repeat = record.key.target, record.version.step > 0
-    new_id = zlib.crc32(repr(record).encode()) & ~_SLICE_MASK | index
-    return next((each for each in known_ids if is_repeat and each & _SLICE_MASK == index), new_id)
+    new_id = zlib.crc32(repr(record).encode()) & ~SLICE_MASK | index
+    return next((each for each in known_ids if is_repeat and each & SLICE_MASK == index), new_id)

@@ -61,6 +61,7 @@ class ShareAllocator:
         self._solvers = defaultdict[int, FlowSolver](create_solver)  # by stage
         self._last: tuple[NetworkTraffic, NetworkBids] | None = None
         self._has_loss = False  # in the last solve of stage 0
+        self._unfrozen: ShareAllocator | None = None  # of the other slices, while one is frozen
 
     def solve_network(
         self, traffic: NetworkTraffic, peaks: FloatArray | None = None
@@ -69,8 +70,37 @@ class ShareAllocator:
         if self._last is None or self._last[0] is not traffic:
             ceiling = self._compute_ceiling(traffic, self._last[1].flows if self._last else None)
             flows = self.allocate_flows(limited := traffic.scale_capacity(ceiling), peaks)
+            flows = self._avoid_held_shares(flows, limited, peaks)
             self._last = traffic, NetworkBids(ceiling, flows, self.compute_bids(flows, limited))
         return self._last[1]
+
+    def _avoid_held_shares(
+        self, flows: Flows, traffic: NetworkTraffic, peaks: FloatArray | None
+    ) -> Flows:
+        """Keep the frozen slices' ``flows``, and route the others outside the shares held for those.
+
+        A held loan counts only as far as ``flows`` use it, since its lender can recall it.
+        """
+        held_share = (
+            0 * self._provisioned_share if traffic.held_share is None else traffic.held_share
+        )
+        is_frozen = traffic.is_pooled & held_share.any(axis=1)
+        is_pooled = traffic.is_pooled & ~is_frozen
+        if not (is_frozen.any() and is_pooled.any()):
+            self._unfrozen = None
+            return flows
+        share = self._provisioned_share
+        if not self._unfrozen:
+            self._unfrozen = ShareAllocator(self._network, share, self._priority, self.settings)
+            self._unfrozen._solvers[0].copy_solution(self._solvers[0])
+        claim = self.compute_bids(flows, traffic)[:-1].sum(axis=0)
+        frozen_share = np.maximum(claim, np.minimum(held_share, share))
+        self._unfrozen._provisioned_share = np.where(is_frozen[:, None], frozen_share, share)
+        rate_gbps = traffic.rate_gbps * is_pooled[self._network.router_slice, None]
+        traffic = traffic._replace(rate_gbps=rate_gbps, is_pooled=is_pooled)
+        is_moved = 1.0 * is_pooled[self.pair_slice]
+        moved = self._unfrozen.allocate_flows(traffic, None if peaks is None else peaks * is_moved)
+        return flows.move_toward(moved, is_moved)
 
     def _compute_ceiling(self, traffic: NetworkTraffic, start: Flows | None) -> FloatArray:
         """Return the fraction of each arc's capacity that the slices' traffic should stay in."""

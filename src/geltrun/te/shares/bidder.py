@@ -202,9 +202,8 @@ class SliceBidder:
     def _solve_network(self, job: BidJob, peaks: FloatArray) -> _Solution:
         ceiling, flows, bid = self._allocator.solve_network(job.traffic, peaks)
         previous = self._published.share if self._solved else None
-        share = divide_arcs(
-            bid[:-1], bid[-1], self.config.provisioned_share, previous_share=previous
-        )
+        shares = self.config.provisioned_share, job.traffic.held_share
+        share = divide_arcs(bid[:-1], bid[-1], *shares, previous_share=previous)
         return _Solution(job, ceiling, flows, bid, share)
 
     def _update_peaks(self, job: BidJob) -> FloatArray:

@@ -98,12 +98,14 @@ class Flows(NamedTuple):
         share: FloatArray = np.reshape(load_gbps, (-1, *shape)) / divisor
         return share
 
-    def move_toward(self, other: "Flows", fraction: float) -> "Flows":
-        """Return the convex combination, which is feasible if both are."""
+    def move_toward(self, other: "Flows", fraction: FloatArray | float) -> "Flows":
+        """An array has a ``fraction`` per pair. With a float, the result is feasible if both are."""
         paths, rows = merge_flows(*((e.paths, row) for e in (self, other) for row in e.flow_gbps))
         old_gbps, new_gbps = np.split(np.array(rows), 2)
         carried_gbps = self.carried_gbps + fraction * (other.carried_gbps - self.carried_gbps)
-        return Flows(paths, old_gbps + fraction * (new_gbps - old_gbps), carried_gbps)
+        flows = Flows(paths, old_gbps, carried_gbps)
+        weight = fraction.take(flows.pair) if isinstance(fraction, np.ndarray) else fraction
+        return flows._replace(flow_gbps=old_gbps + weight * (new_gbps - old_gbps))
 
 
 class _WarmStart(NamedTuple):

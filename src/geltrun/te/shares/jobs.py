@@ -24,6 +24,7 @@ class NetworkTraffic(NamedTuple):
     capacity_gbps: FloatArray  # [arc]
     constraints: PathConstraints
     is_pooled: BoolArray  # [slice]
+    held_share: FloatArray | None = None  # [slice, arc], which the owners hold for frozen slices
 
     def scale_capacity(self, ceiling: FloatArray) -> "NetworkTraffic":
         return self._replace(capacity_gbps=ceiling * self.capacity_gbps)

@@ -27,7 +27,7 @@ def compute_settled_shares(
     priority: ClassPriority = ClassPriority.NETWORK,
 ) -> FloatArray:
     """Return ``share[slice, arc]``. A frozen slice keeps its row of ``held_share``."""
-    traffic = _build_traffic(network, demands, capacity_gbps, constraints)
+    traffic = _build_traffic(network, demands, capacity_gbps, constraints, held_share)
     bid = ShareAllocator(network, provisioned_share, priority).solve_network(traffic).bid
     return divide_arcs(bid[:-1], bid[-1], provisioned_share, held_share)
 
@@ -49,7 +49,7 @@ def replay_relays(
     bidders = [SliceBidder(config, allocator) for config in configs]
     share, bids = provisioned_share, dict[int, FloatArray]()
     for count, (demands, capacity_gbps) in enumerate(states):
-        traffic = _build_traffic(network, demands, capacity_gbps, constraints)
+        traffic = _build_traffic(network, demands, capacity_gbps, constraints, held_share)
         for is_requested in False, True:
             results = [
                 bidder.compute_bid(
@@ -70,10 +70,11 @@ def _build_traffic(
     demands: Demands,
     capacity_gbps: FloatArray,
     constraints: PathConstraints | None,
+    held_share: FloatArray | None = None,
 ) -> NetworkTraffic:
     site_count, router_count = network.topology.site_count, network.topology.router_count
     rate_gbps = demands.to_dense(site_count, router_count).reshape(router_count, -1, site_count)
     rate_gbps = select_class_rows(rate_gbps.swapaxes(0, 1), network)
     is_pooled = np.ones(network.slice_count, bool)
     constraints = constraints or network.build_path_constraints()
-    return NetworkTraffic(rate_gbps, capacity_gbps, constraints, is_pooled)
+    return NetworkTraffic(rate_gbps, capacity_gbps, constraints, is_pooled, held_share)
