@@ -2,6 +2,7 @@
 
 Each relay solves the whole network by itself, and waits for no other. A slice whose rates are
 unknown, or which does not lend, counts as using its provisioned shares, which are the forecast's.
+So does one whose relay has *withdrawn* its bid, after its solver has given no result for a lease.
 """
 
 import math
@@ -56,6 +57,7 @@ class SliceLending:
         self._member_rates: dict[int, FloatArray] = {}  # kept for a member that returns
         self._job: BidJob | None = None  # not yet taken
         self._running_since_s: float | None = None
+        self._withdraw_at_s = math.inf  # unless the solver gives a result before
         self._rates_at_s = self._job_at_s = math.inf
         self._paced_until_s = self._rates_sent_at_s = self._links_changed_at_s = -math.inf
         self._bidder_id = -math.inf
@@ -65,8 +67,6 @@ class SliceLending:
         network = config.network
         self._config, self._started_at_s = config, now_s
         self._links_view = self._view  # jobs ignore the later changes among unreachable routers
-        self._bidder_id = max(now_s, math.nextafter(self._bidder_id, math.inf))
-        self._bidder = BidderConfig(self._bidder_id, network, config.slice_index, config.min_share)
         # All slices' new rates, or all advertisements of one failure, arrive within this delay.
         latency_ms = compute_sample_latency(network.topology)
         self._peer_delay_s = MIN_BATCH_DELAY_S + float(latency_ms[latency_ms < np.inf].max()) / 1e3
@@ -76,20 +76,27 @@ class SliceLending:
         self._claims: dict[int, SliceClaims] = {}  # the last of each other slice
         self._heard_at_s = np.full(network.slice_count, -math.inf)
         self._participants = np.zeros((2, network.slice_count), bool)  # pooled; with rates
+        self._is_withdrawn = np.zeros(network.slice_count, bool)
         self._requested_at_s = 0.0
         self._digests = [0] * network.slice_count  # as in each slice's ``SliceClaims``
         self._announced = self._list_requests()  # when the owners last got the bids
-        self._published_digest = 0  # of the links of the solver's last published bid
         self._rate_root: FloatArray | None = None
         self._job_gbps: FloatArray | None = None  # the rates of the last job
-        self._bids = BidHistory(self._compute_reachable_capacity())
         self._frozen_root: FloatArray | None = None  # the rates at a freeze that this relay saw
         self._held_fraction = np.ones(network.slice_count)
+        self._is_send_due = False
+        self._claim = np.zeros((self._class_count, *config.min_share.shape), np.float32)
+        self._reset_bidder(now_s)
+
+    def _reset_bidder(self, now_s: float) -> None:
+        config, index = self._config, self._config.slice_index
+        self._bidder_id = max(now_s, math.nextafter(self._bidder_id, math.inf))
+        self._bidder = BidderConfig(self._bidder_id, config.network, index, config.min_share)
+        self._bids = BidHistory(self._compute_reachable_capacity())
+        self._published_digest = 0  # of the links of the solver's last published bid
         # Those of the unanswered requests for new links, and 0 for any other request.
         self._requested_digests: set[int] = set()
-        self._is_send_due = False
-        self._rates_at_s = now_s
-        self._claim = np.zeros((self._class_count, *config.min_share.shape), np.float32)
+        self._digests[index], self._rates_at_s = 0, now_s
 
     def set_view(self, config: ShareConfig, view: NetworkView, now_s: float) -> bool:
         """Return whether the slice has a new bid."""
@@ -152,6 +159,10 @@ class SliceLending:
         has_started = not previous or claims.bid_root.size < previous.bid_root.size
         self._is_send_due |= has_started
         self._digests[slice_index] = claims.links_digest
+        if claims.bid_root.size:
+            self._is_withdrawn[slice_index] = np.array_equal(
+                claims.bid_root, self._build_null_bid()
+            )
         if not claims.bid_root.size or (
             previous
             and previous.links_digest == claims.links_digest
@@ -174,18 +185,20 @@ class SliceLending:
         self._paced_until_s = min(paced_until_s, now_s + 2 * self._timing.renewal_interval_s)
         self._running_since_s = None
         if result is None:
-            self._load_config(self._config, now_s)
+            self._reset_bidder(now_s)
             self._started_at_s = -math.inf
             return True
         if result.bidder_id != self._bidder_id:
             return False
+        index, self._withdraw_at_s = self._config.slice_index, math.inf
+        was_withdrawn, self._is_withdrawn[index] = self._is_withdrawn[index], False
         root = None if result.bid is None else _take_root(result.bid)
         has_changed = self._bids.record_result(root, now_s - start_s, now_s) or root is not None
         if result.is_request or self._is_job_requested:
             has_changed |= self._published_digest != self._job_digest
             self._published_digest = self._job_digest
             self._requested_digests.discard(self._job_digest)
-        if not has_changed:
+        if not (has_changed or was_withdrawn):
             return False
         self._requested_at_s = now_s if result.is_request else self._requested_at_s
         self._apply_bid()
@@ -199,8 +212,14 @@ class SliceLending:
         if now_s >= self._rates_at_s:
             self._update_rates(now_s)
         self._heard_at_s[config.slice_index] = now_s
-        is_lender = np.isin(np.arange(len(self._heard_at_s)), list(lenders))
-        has_rates = is_lender & (self._heard_at_s > now_s - timing.lease_s)
+        if not self._bids.root.size:
+            self._withdraw_at_s = min(self._withdraw_at_s, now_s + timing.lease_s)
+        if now_s >= self._withdraw_at_s and not self._is_withdrawn[config.slice_index]:
+            self._is_withdrawn[config.slice_index] = self._is_send_due = True
+        slices = np.arange(len(self._heard_at_s))
+        is_lender = np.isin(slices, list(lenders))
+        is_heard = is_lender & (self._heard_at_s > now_s - timing.lease_s)
+        has_rates = is_heard & (~self._is_withdrawn | (slices == config.slice_index))
         is_pooled = has_rates | self._view.find_isolated_slices(config.network.router_slice)
         if not np.array_equal([is_pooled, has_rates], self._participants):
             self._participants = np.array([is_pooled, has_rates])
@@ -210,21 +229,21 @@ class SliceLending:
             return None
         if now_s >= self._get_job_time():
             self._job_at_s = self._unsolved_since_s = math.inf
-            if (is_lender > has_rates).any() and now_s < self._started_at_s + 2 * START_TIMEOUT_S:
+            if (is_lender > is_heard).any() and now_s < self._started_at_s + 2 * START_TIMEOUT_S:
                 self._job_at_s = now_s + self._peer_delay_s
-            elif is_pooled.sum() > 1 or self._bids.root.size:
+            elif (is_pooled | is_heard).sum() > 1 or self._bids.root.size:
                 self._start_job(self._rate_root, granted_share, now_s)
         if not self._is_send_due:
             return None
-        self._is_send_due = False
+        self._is_send_due, is_withdrawn = False, self._is_withdrawn[config.slice_index]
         return SliceClaims(
             config.router,
             now_s,
             self._rate_root,
-            self._bids.root,
+            self._build_null_bid() if is_withdrawn else self._bids.root,
             self._requested_at_s,
             float(self._held_fraction[config.slice_index]),
-            self._digests[config.slice_index],
+            0 if is_withdrawn else self._digests[config.slice_index],
         )
 
     def record_publication(self) -> None:
@@ -264,8 +283,11 @@ class SliceLending:
         return -math.inf if is_due else min(self._rates_at_s, self._get_job_time())
 
     def get_claims(self) -> FloatArray | None:
-        """Return ``claim[class, slice, arc]``. Until its first bid, the owners keep older ones."""
-        return self._claim * self._participants[1, :, None] if self._bids.root.size else None
+        """Return ``claim[class, slice, arc]``. The owners keep older ones while a bid is expected."""
+        if not (self._bids.root.size or self._is_withdrawn[self._config.slice_index]):
+            return None
+        claim: FloatArray = self._claim * (self._participants[1] & ~self._is_withdrawn)[:, None]
+        return claim
 
     def get_held_fractions(self) -> tuple[float, ...]:
         return tuple(np.where(self._participants[1], self._held_fraction, 1.0).tolist())
@@ -277,11 +299,17 @@ class SliceLending:
         """
         routers, timing = self._find_reachable_members(), self._timing
         has_rates = self._member_rates.keys() >= set(routers)
-        checked_at_s = min(self._read_at_s[routers].min(), self._running_since_s or math.inf)
-        if self._bids.root.size and has_rates and now_s < checked_at_s + timing.lease_s:
+        end_s = min(self._read_at_s[routers].min() + timing.lease_s, self._withdraw_at_s)
+        if self._bids.root.size and has_rates and now_s < end_s:
             return _square(self._bids.root[-1])
         is_new = now_s < self._started_at_s + timing.renewal_interval_s
         return np.where((granted_share > 0) & is_new, granted_share, 1.0)
+
+    def _build_null_bid(self) -> FloatArray:
+        """Return a ``bid_root`` that claims nothing, and retains everything."""
+        root = np.zeros((self._class_count + 1, self._claim.shape[-1]), np.float16)
+        root[-1] = 1.0
+        return root
 
     def _list_requests(self) -> list[tuple[int, float]]:
         """Return each slice's ``links_digest`` and ``requested_at_s``."""
@@ -400,6 +428,7 @@ class SliceLending:
         )
         self._bids.record_job(capacity_gbps := self._compute_reachable_capacity())
         self._running_since_s, self._requested_digests = now_s, set()
+        self._withdraw_at_s = min(self._withdraw_at_s, now_s + self._timing.lease_s)
         self._job_digest, self._is_job_requested = 1 + zlib.crc32(capacity_gbps.data), is_requested
         self._disputed_links = self._link_reports.find_disputed_links()
         self._job_relays, self._was_reachable = self._view.relays, view.is_reachable
