@@ -34,7 +34,7 @@ from geltrun.controller.trend import TrendTracker, compute_groups
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.deployment import ControllerConfig
-from geltrun.model.ingress import MOVE_DELAY_S, compute_ingress_fractions, redivide_demands
+from geltrun.model.ingress import MAX_MOVE_DURATION_S, compute_ingress_fractions, redivide_demands
 from geltrun.model.messages import StepReport
 from geltrun.model.traffic import (
     BYTES_PER_GIGABIT,
@@ -70,7 +70,6 @@ _MAX_WRAP_GROWTH = 4.0  # a decrease is a wrap only if its rate is below this mu
 _MAX_OVERSUBSCRIPTION = 1000.0  # a rate above this multiple of the router's capacity is corrupt
 _MAX_OMISSION_COUNT = 6  # a pair is idle once its router has omitted it this often in a row
 _MAX_WAITING_FRACTION = 0.5  # of its part, in the estimate of a router that takes no traffic
-_MAX_MOVE_DURATION_S = 2 + MOVE_DELAY_S  # a router enters service only once it has a plan
 
 _READ = np.dtype([("byte_count", np.uint64), ("time_s", np.float64)])
 _NO_READ = np.array((0, np.nan), _READ)
@@ -195,7 +194,7 @@ class Estimator:
         state["omission_count"][pairs], self._earlier_read[pairs] = 0, _NO_READ
         # A starting controller has yet to receive its reads of the past.
         pairs = pairs[state["measurement_count"][pairs] > 0]
-        state["step_time_s"][pairs] = time_s + _MAX_MOVE_DURATION_S
+        state["step_time_s"][pairs] = time_s + MAX_MOVE_DURATION_S
         self._trend.reset_groups(self._group[pairs])
         self._last_steps = {s: each for s, each in self._last_steps.items() if not is_affected[s]}
         return True

@@ -538,3 +538,14 @@ def test_a_frozen_slice_lends_the_link_of_a_pair_that_has_stopped():
     router = cluster.routers[1]
     router.run_step(partial(router.core.receive_intent, build_write(IntentKind.FREEZE, 1)))
     assert measure_bottleneck_gbps(cluster) > 0.95 * 96
+
+
+def test_a_slice_borrows_a_detour_that_is_not_held_for_a_frozen_slice():
+    """The detours across the sites 1 and 2 are idle, and slice 1 is frozen with its share."""
+    links = [(0, 3, 100, 5), (0, 1, 400, 5), (1, 3, 100, 5), (0, 2, 400, 9), (2, 3, 100, 9)]
+    rates = {FIRST_PAIR: [40] * 3 + [165], SECOND_PAIR: [10], (2, 3): [10]}
+    cluster = start_cluster(rates, links, (0, 1, 2, 2), {SECOND_PAIR: 80, (2, 3): 80})
+    cluster.scheduler.run_until(15)
+    router = cluster.routers[1]
+    router.run_step(partial(router.core.receive_intent, build_write(IntentKind.FREEZE, 1)))
+    assert measure_admitted_gbps(cluster, rates, 36, 60) > 0.995 * 185

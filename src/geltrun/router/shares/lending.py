@@ -17,6 +17,7 @@ from geltrun.model.shares import SliceClaims
 from geltrun.router.shares.bids import MAX_QUIET_TIME_S, BidHistory
 from geltrun.router.shares.floor import OVERLOAD_FACTOR
 from geltrun.router.shares.frozen import read_frozen_shares
+from geltrun.router.shares.ingress_moves import IngressMoves
 from geltrun.router.shares.link_reports import LinkReports
 from geltrun.router.shares.rounds import LATE_REPLY_FACTOR, MAX_REPLY_TIMEOUT_S
 from geltrun.router.shares.timing import MIN_BATCH_DELAY_S, ShareTiming
@@ -81,6 +82,7 @@ class SliceLending:
         self._digests = [0] * network.slice_count  # as in each slice's ``SliceClaims``
         self._announced = self._list_requests()  # when the owners last got the bids
         self._rate_root: FloatArray | None = None
+        self._moves = IngressMoves(config, self._view, self._timing)
         self._job_gbps: FloatArray | None = None  # the rates of the last job
         self._frozen_root: FloatArray | None = None  # the rates at a freeze that this relay saw
         self._held_fraction = np.ones(network.slice_count)
@@ -108,6 +110,8 @@ class SliceLending:
             self._links_view, self._links_changed_at_s = view, now_s
             self._unsolved_since_s = min(self._unsolved_since_s, now_s)
             self._schedule_job(now_s + self._peer_delay_s)
+        if view.link_state is not previous.link_state and self._moves.set_view(view):
+            self._rates_at_s = now_s
         if self._unsolved_since_s < math.inf and not self._is_return_incomplete():
             has_new_bid = self._bids.set_capacity(self._compute_reachable_capacity(), now_s)
         if has_new_bid:
@@ -394,6 +398,8 @@ class SliceLending:
             if (member_gbps := self._member_rates.get(router)) is not None:
                 member_gbps = resize_with_zeros(member_gbps, site_count)
                 rate_gbps[:, row] = select_class_rows(member_gbps, network)
+        is_read = np.array([router in self._member_rates for router in routers])
+        rate_gbps = self._moves.divide_rates(rate_gbps, is_read, now_s)
         self._rate_root, self._rates_sent_at_s, self._is_send_due = (
             _take_root(rate_gbps),
             now_s,

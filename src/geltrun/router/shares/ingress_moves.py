@@ -1,0 +1,81 @@
+"""A slice's rates while a site's traffic moves between its routers. No I/O.
+
+The readings show a move only up to two intervals later. Until then the relay divides the site's
+traffic evenly among the routers in service, as the controller does at the same change of links.
+"""
+
+import math
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.ingress import MAX_MOVE_DURATION_S, compute_offered_fractions
+from geltrun.router.shares.timing import ShareTiming
+from geltrun.router.shares.view import NetworkView, ShareConfig, sort_relay_candidates
+
+
+class IngressMoves:
+    """Its arrays have a row for each router of the slice."""
+
+    def __init__(self, config: ShareConfig, view: NetworkView, timing: ShareTiming) -> None:
+        self._topology = topology = config.network.topology
+        self._routers = np.array(config.network.find_slice_routers(config.slice_index))
+        self._site = topology.router_site[self._routers]
+        self._duration_s = MAX_MOVE_DURATION_S + 2 * timing.reading_interval_s
+        is_in_service = view.link_state.find_routers_in_service(topology).copy()
+        self._next_fraction = self._compute_fractions(is_in_service)
+        is_in_service[_find_failed_predecessor(config, view)] = True
+        self._fraction = self._compute_fractions(is_in_service)  # to which the rates belong
+        # Until ``_end_s``, a rate is the larger of ``_moved_gbps`` and its weighted reading.
+        self._end_s = np.full(len(self._routers), -math.inf)
+        self._weight = np.ones(len(self._routers))
+        self._moved_gbps: FloatArray | None = None
+
+    def set_view(self, view: NetworkView) -> bool:
+        """Return whether any traffic moves."""
+        if not self._topology.has_routers:
+            return False
+        previous = self._next_fraction
+        is_in_service = view.link_state.find_routers_in_service(self._topology)
+        self._next_fraction = self._compute_fractions(is_in_service)
+        return not np.array_equal(previous, self._next_fraction)
+
+    def divide_rates(self, read_gbps: FloatArray, is_read: BoolArray, now_s: float) -> FloatArray:
+        """Return the rates for ``read_gbps[class, router, site]``, which is 0 unless ``is_read``."""
+        if self._moved_gbps is None:
+            self._moved_gbps = np.zeros_like(read_gbps)
+        rate_gbps = self._apply_moves(self._moved_gbps, read_gbps, now_s)
+        for site in np.unique(self._site[self._fraction != self._next_fraction]):
+            rows = np.flatnonzero(self._site == site)
+            old, new = self._fraction[rows], self._next_fraction[rows]
+            if not len(read_rows := rows[(old > 0) & is_read[rows]]):
+                continue
+            part_gbps = rate_gbps[:, read_rows].mean(axis=1)
+            # A sibling with more than a router that leaves has already taken some of its traffic.
+            if len(left_rows := read_rows[self._next_fraction[read_rows] == 0]):
+                part_gbps = np.minimum(part_gbps, rate_gbps[:, left_rows].mean(axis=1))
+            self._moved_gbps[:, rows] = part_gbps[:, None] * new[:, None] / old.max()
+            # During an earlier move, it is unknown which part of the traffic a reading has.
+            is_settled = self._end_s[rows] <= now_s
+            self._weight[rows] = np.where(is_settled, new / np.maximum(old, new.max()), new > 0)
+            self._end_s[rows] = now_s + self._duration_s
+        self._fraction = self._next_fraction
+        return self._apply_moves(self._moved_gbps, read_gbps, now_s)
+
+    def _apply_moves(
+        self, moved_gbps: FloatArray, read_gbps: FloatArray, now_s: float
+    ) -> FloatArray:
+        rate_gbps = np.maximum(moved_gbps, read_gbps * self._weight[:, None])
+        return np.where((now_s < self._end_s)[:, None], rate_gbps, read_gbps)
+
+    def _compute_fractions(self, is_in_service: BoolArray) -> FloatArray:
+        """A site without a router in service keeps its rates for their return."""
+        return compute_offered_fractions(self._topology, is_in_service)[self._routers]
+
+
+def _find_failed_predecessor(config: ShareConfig, view: NetworkView) -> list[int]:
+    """Return the relay whose failure, too recent to have a cut, has made this router the relay."""
+    routers = sort_relay_candidates(config.network)
+    members = routers[config.network.router_slice[routers] == config.slice_index].tolist()
+    earlier = [e for e in members[: members.index(config.router)] if not view.is_reachable[e]]
+    return earlier[-1:] if view.needs_cut else []

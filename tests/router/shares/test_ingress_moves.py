@@ -1,0 +1,60 @@
+"""When a site's traffic moves between its routers, its slice lends nothing that they need."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from geltrun.model.classes import TrafficClass
+from geltrun.model.intent import IntentKind
+from geltrun.model.shares import ShareMode
+from tests.simulated_sites import SimulatedSites, build_scenario
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
+
+A1, A2, B = range(3)
+LINKS = [("a1", "hub", 400), ("a2", "hub", 400), ("b", "hub", 400), ("hub", "d", 100)]
+
+
+def start_sites():
+    """Site a sends 80 Gbps of interactive traffic, and slice 1 fills the link with bulk."""
+    scenario = build_scenario(LINKS, {("a", "d"): 80, ("b", "d"): 100}, 2)
+    classes = np.int8([TrafficClass.INTERACTIVE, TrafficClass.BULK])
+    traffic = replace(scenario.traffic, traffic_class=classes)
+    scenario = replace(scenario, traffic=traffic, history=traffic)
+    cluster = SimulatedSites(scenario, ShareMode.DYNAMIC, site_slice=(0, 1, 1, 1))
+    cluster.run_seconds(12)
+    return cluster
+
+
+def list_admitted_gbps(cluster, routers, duration_s=30):
+    """Return one sample per second."""
+    return [
+        cluster.run_seconds(1)
+        or sum(
+            cluster.routers[each].core.policies.compute_path_flow(offered_gbps).sum()
+            for each, offered_gbps in zip(
+                routers, map(cluster.get_offered_rates, routers), strict=True
+            )
+        )
+        for _ in range(duration_s)
+    ]
+
+
+@pytest.mark.parametrize(("failed", "sibling"), [(A2, A1), (A1, A2)], ids=["member", "relay"])
+def test_a_slice_keeps_the_share_of_a_failed_router_for_its_sibling(failed, sibling):
+    cluster = start_sites()
+    cluster.stop_router(failed)
+    cluster.run_seconds(3)
+    assert min(list_admitted_gbps(cluster, [sibling])) > 79
+    cluster.start_router(failed)
+    cluster.run_seconds(4)
+    assert min(list_admitted_gbps(cluster, [A1, A2])) > 79
+
+
+def test_a_drain_and_an_undrain_displace_no_traffic_of_another_slice():
+    cluster = start_sites()
+    bulk_gbps = min(list_admitted_gbps(cluster, [B], 5))
+    for is_set in True, False:
+        cluster.write_flag(IntentKind.ROUTER_DRAIN, A2, is_set, duration_s=0)
+        assert min(list_admitted_gbps(cluster, [B])) > bulk_gbps - 5
