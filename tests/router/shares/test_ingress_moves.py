@@ -7,7 +7,7 @@ import pytest
 
 from geltrun.model.classes import TrafficClass
 from geltrun.model.intent import IntentKind
-from geltrun.model.shares import ShareMode
+from geltrun.model.shares import ShareMode, decode_granted_share
 from tests.simulated_sites import SimulatedSites, build_scenario
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
@@ -16,13 +16,13 @@ A1, A2, B = range(3)
 LINKS = [("a1", "hub", 400), ("a2", "hub", 400), ("b", "hub", 400), ("hub", "d", 100)]
 
 
-def start_sites():
+def start_sites(links=LINKS, site_slice=(0, 1, 1, 1)):
     """Site a sends 80 Gbps of interactive traffic, and slice 1 fills the link with bulk."""
-    scenario = build_scenario(LINKS, {("a", "d"): 80, ("b", "d"): 100}, 2)
+    scenario = build_scenario(links, {("a", "d"): 80, ("b", "d"): 100}, 2)
     classes = np.int8([TrafficClass.INTERACTIVE, TrafficClass.BULK])
     traffic = replace(scenario.traffic, traffic_class=classes)
     scenario = replace(scenario, traffic=traffic, history=traffic)
-    cluster = SimulatedSites(scenario, ShareMode.DYNAMIC, site_slice=(0, 1, 1, 1))
+    cluster = SimulatedSites(scenario, ShareMode.DYNAMIC, site_slice=site_slice)
     cluster.run_seconds(12)
     return cluster
 
@@ -58,3 +58,13 @@ def test_a_drain_and_an_undrain_displace_no_traffic_of_another_slice():
     for is_set in True, False:
         cluster.write_flag(IntentKind.ROUTER_DRAIN, A2, is_set, duration_s=0)
         assert min(list_admitted_gbps(cluster, [B])) > bulk_gbps - 5
+
+
+def test_a_router_that_fails_with_a_neighbour_is_out_of_service():
+    """Its link to router 5 is never advertised as down. Arc 6 is the full one."""
+    cluster = start_sites([*LINKS, ("a2", "x", 400), ("x", "hub", 400)], (0, 1, 1, 1, 1))
+    for router in A2, 5:
+        cluster.stop_router(router)
+    cluster.run_seconds(6)
+    units = cluster.routers[A1].core.shares.granted_units
+    assert decode_granted_share(units, 12)[6] > 0.79

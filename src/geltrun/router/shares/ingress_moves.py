@@ -22,7 +22,7 @@ class IngressMoves:
         self._routers = np.array(config.network.find_slice_routers(config.slice_index))
         self._site = topology.router_site[self._routers]
         self._duration_s = MAX_MOVE_DURATION_S + 2 * timing.reading_interval_s
-        is_in_service = view.link_state.find_routers_in_service(topology).copy()
+        is_in_service = self._find_routers_in_service(view)
         self._next_fraction = self._compute_fractions(is_in_service)
         is_in_service[_find_failed_predecessor(config, view)] = True
         self._fraction = self._compute_fractions(is_in_service)  # to which the rates belong
@@ -36,12 +36,11 @@ class IngressMoves:
         if not self._topology.has_routers:
             return False
         previous = self._next_fraction
-        is_in_service = view.link_state.find_routers_in_service(self._topology)
-        self._next_fraction = self._compute_fractions(is_in_service)
+        self._next_fraction = self._compute_fractions(self._find_routers_in_service(view))
         return not np.array_equal(previous, self._next_fraction)
 
     def divide_rates(self, read_gbps: FloatArray, is_read: BoolArray, now_s: float) -> FloatArray:
-        """Return the rates for ``read_gbps[class, router, site]``, which is 0 unless ``is_read``."""
+        """``read_gbps[class, router, site]`` is 0 unless ``is_read[router]``."""
         if self._moved_gbps is None:
             self._moved_gbps = np.zeros_like(read_gbps)
         rate_gbps = self._apply_moves(self._moved_gbps, read_gbps, now_s)
@@ -66,7 +65,11 @@ class IngressMoves:
         self, moved_gbps: FloatArray, read_gbps: FloatArray, now_s: float
     ) -> FloatArray:
         rate_gbps = np.maximum(moved_gbps, read_gbps * self._weight[:, None])
-        return np.where((now_s < self._end_s)[:, None], rate_gbps, read_gbps)
+        return np.asarray(np.where((now_s < self._end_s)[:, None], rate_gbps, read_gbps))
+
+    def _find_routers_in_service(self, view: NetworkView) -> BoolArray:
+        """Nobody advertises the failure of a link between two routers that have both stopped."""
+        return view.link_state.find_routers_in_service(self._topology) & view.is_reachable
 
     def _compute_fractions(self, is_in_service: BoolArray) -> FloatArray:
         """A site without a router in service keeps its rates for their return."""

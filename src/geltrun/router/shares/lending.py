@@ -287,7 +287,7 @@ class SliceLending:
         return -math.inf if is_due else min(self._rates_at_s, self._get_job_time())
 
     def get_claims(self) -> FloatArray | None:
-        """Return ``claim[class, slice, arc]``. The owners keep older ones while a bid is expected."""
+        """Return ``claim[class, slice, arc]``. The owners keep older ones while a bid is due."""
         if not (self._bids.root.size or self._is_withdrawn[self._config.slice_index]):
             return None
         claim: FloatArray = self._claim * (self._participants[1] & ~self._is_withdrawn)[:, None]
@@ -393,7 +393,7 @@ class SliceLending:
             network.find_slice_routers(self._config.slice_index),
             network.topology.site_count,
         )
-        rate_gbps = np.zeros((self._class_count, len(routers), site_count))
+        rate_gbps: FloatArray = np.zeros((self._class_count, len(routers), site_count))
         for row, router in enumerate(routers):
             if (member_gbps := self._member_rates.get(router)) is not None:
                 member_gbps = resize_with_zeros(member_gbps, site_count)

@@ -77,7 +77,7 @@ class ShareAllocator:
     def _avoid_held_shares(
         self, flows: Flows, traffic: NetworkTraffic, peaks: FloatArray | None
     ) -> Flows:
-        """Keep the frozen slices' ``flows``, and route the others outside the shares held for those.
+        """Keep the frozen slices' ``flows``, and route the others outside the held shares.
 
         A held loan counts only as far as ``flows`` use it, since its lender can recall it.
         """

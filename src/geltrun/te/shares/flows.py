@@ -99,7 +99,7 @@ class Flows(NamedTuple):
         return share
 
     def move_toward(self, other: "Flows", fraction: FloatArray | float) -> "Flows":
-        """An array has a ``fraction`` per pair. With a float, the result is feasible if both are."""
+        """An array has one ``fraction`` per pair. A float gives a convex combination."""
         paths, rows = merge_flows(*((e.paths, row) for e in (self, other) for row in e.flow_gbps))
         old_gbps, new_gbps = np.split(np.array(rows), 2)
         carried_gbps = self.carried_gbps + fraction * (other.carried_gbps - self.carried_gbps)
