@@ -52,11 +52,11 @@ def test_a_slice_keeps_the_share_of_a_failed_router_for_its_sibling(failed, sibl
     assert min(list_admitted_gbps(cluster, [A1, A2])) > 79
 
 
-def test_a_drain_and_an_undrain_displace_no_traffic_of_another_slice():
+def test_a_drain_and_an_undrain_displace_other_slices_only_until_the_traffic_has_moved():
     cluster = start_sites()
     bulk_gbps = min(list_admitted_gbps(cluster, [B], 5))
-    for is_set in True, False:
-        cluster.write_flag(IntentKind.ROUTER_DRAIN, A2, is_set, duration_s=0)
+    for is_set, duration_s in (True, 1), (False, 3):
+        cluster.write_flag(IntentKind.ROUTER_DRAIN, A2, is_set, duration_s)
         assert min(list_admitted_gbps(cluster, [B])) > bulk_gbps - 5
 
 

@@ -2,6 +2,7 @@
 
 The readings show a move only up to two intervals later. Until then the relay divides the site's
 traffic evenly among the routers in service, as the controller does at the same change of links.
+The traffic itself moves a moment later, and until then a router also keeps the part that it has.
 """
 
 import math
@@ -9,7 +10,7 @@ import math
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
-from geltrun.model.ingress import MAX_MOVE_DURATION_S, compute_offered_fractions
+from geltrun.model.ingress import MAX_MOVE_DURATION_S, MOVE_DELAY_S, compute_offered_fractions
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig, sort_relay_candidates
 
@@ -26,8 +27,9 @@ class IngressMoves:
         self._next_fraction = self._compute_fractions(is_in_service)
         is_in_service[_find_failed_predecessor(config, view)] = True
         self._fraction = self._compute_fractions(is_in_service)  # to which the rates belong
-        # Until ``_end_s``, a rate is the larger of ``_moved_gbps`` and its weighted reading.
-        self._end_s = np.full(len(self._routers), -math.inf)
+        # Until ``_end_s``, a rate is the larger of ``_moved_gbps`` and its reading, which has
+        # ``_weight`` from ``_moved_at_s`` on.
+        self._moved_at_s, self._end_s = np.full((2, len(self._routers)), -math.inf)
         self._weight = np.ones(len(self._routers))
         self._moved_gbps: FloatArray | None = None
 
@@ -43,7 +45,7 @@ class IngressMoves:
         """``read_gbps[class, router, site]`` is 0 unless ``is_read[router]``."""
         if self._moved_gbps is None:
             self._moved_gbps = np.zeros_like(read_gbps)
-        rate_gbps = self._apply_moves(self._moved_gbps, read_gbps, now_s)
+        rate_gbps = self._apply_moves(self._moved_gbps, read_gbps, self._weight, now_s)
         for site in np.unique(self._site[self._fraction != self._next_fraction]):
             rows = np.flatnonzero(self._site == site)
             old, new = self._fraction[rows], self._next_fraction[rows]
@@ -57,14 +59,22 @@ class IngressMoves:
             # During an earlier move, it is unknown which part of the traffic a reading has.
             is_settled = self._end_s[rows] <= now_s
             self._weight[rows] = np.where(is_settled, new / np.maximum(old, new.max()), new > 0)
-            self._end_s[rows] = now_s + self._duration_s
+            delay_s = MAX_MOVE_DURATION_S if new[old == 0].any() else MOVE_DELAY_S
+            self._moved_at_s[rows], self._end_s[rows] = now_s + delay_s, now_s + self._duration_s
         self._fraction = self._next_fraction
-        return self._apply_moves(self._moved_gbps, read_gbps, now_s)
+        weight = np.where(now_s < self._moved_at_s, 1.0, self._weight)
+        return self._apply_moves(self._moved_gbps, read_gbps, weight, now_s)
+
+    def find_next_move(self, view: NetworkView, now_s: float) -> float:
+        """Return when ``divide_rates`` next lowers the rate of a router whose traffic has left."""
+        is_pending = (self._moved_at_s > now_s) & (self._weight < 1)
+        is_pending &= view.is_reachable[self._routers]
+        return float(self._moved_at_s[is_pending].min(initial=math.inf))
 
     def _apply_moves(
-        self, moved_gbps: FloatArray, read_gbps: FloatArray, now_s: float
+        self, moved_gbps: FloatArray, read_gbps: FloatArray, weight: FloatArray, now_s: float
     ) -> FloatArray:
-        rate_gbps = np.maximum(moved_gbps, read_gbps * self._weight[:, None])
+        rate_gbps = np.maximum(moved_gbps, read_gbps * weight[:, None])
         return np.asarray(np.where((now_s < self._end_s)[:, None], rate_gbps, read_gbps))
 
     def _find_routers_in_service(self, view: NetworkView) -> BoolArray:

@@ -400,6 +400,7 @@ class SliceLending:
                 rate_gbps[:, row] = select_class_rows(member_gbps, network)
         is_read = np.array([router in self._member_rates for router in routers])
         rate_gbps = self._moves.divide_rates(rate_gbps, is_read, now_s)
+        self._rates_at_s = self._moves.find_next_move(self._view, now_s)
         self._rate_root, self._rates_sent_at_s, self._is_send_due = (
             _take_root(rate_gbps),
             now_s,
