@@ -696,3 +696,6 @@
 - [A deployment that descended from an unused one reversed a resize](chained-provision-reverses-resize.md)
 - [A fresh import ended a drain by renaming the circuit](reimport-renames-drained-circuit.md)
 - [A second spelling of a group escaped its drain](circuit-add-splits-group-by-case.md)
+- [Beside a frozen slice, another slice claimed detours that it could not get](claims-ignore-held-shares.md)
+- [A slice whose solver failed kept its claims](failed-solver-keeps-idle-loans.md)
+- [A slice lent the share of a failed router, which its sibling needed](relay-lends-failed-siblings-share.md)
