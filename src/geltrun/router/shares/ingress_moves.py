@@ -83,7 +83,7 @@ class IngressMoves:
 
     def _compute_fractions(self, is_in_service: BoolArray) -> FloatArray:
         """A site without a router in service keeps its rates for their return."""
-        return compute_offered_fractions(self._topology, is_in_service)[self._routers]
+        return compute_offered_fractions(self._topology, is_in_service).take(self._routers)
 
 
 def _find_failed_predecessor(config: ShareConfig, view: NetworkView) -> list[int]:
