@@ -9,6 +9,7 @@ import tarfile
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from urllib.request import urlopen
@@ -75,6 +76,19 @@ def write_usage(cluster_directory: Path) -> None:
             "peak_mib": int(re.findall(r"VmHWM:\s+(\d+)", status)[0]) / 1024,
         }
         (usage_directory / f"{row['node']}.json").write_text(json.dumps(usage))
+
+
+def summarize_memory(cluster_directory: Path) -> str:
+    """Return the median and the maximum of each role's private MiB on this machine."""
+    private_mib = defaultdict(list)
+    with suppress(OSError):
+        for row in json.loads((cluster_directory / "processes.json").read_text()):
+            with suppress(psutil.Error):
+                private_bytes = psutil.Process(row["pid"]).memory_full_info().uss
+                private_mib[row["role"]].append(private_bytes / 2**20)
+    return "; ".join(
+        f"{role} {np.median(mib):.1f}, {max(mib):.1f}" for role, mib in private_mib.items()
+    )
 
 
 def serve_logs(cluster_directory: Path) -> None:
