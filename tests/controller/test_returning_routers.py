@@ -2,7 +2,7 @@
 
 import asyncio
 from functools import partial
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import grpc
 import pytest
@@ -261,14 +261,27 @@ def test_only_a_silent_router_that_returns_gets_a_new_channel():
     assert not channels.take_returned_routers(set())
 
 
-def test_only_one_poll_awaits_the_return_of_a_disconnected_router():
-    channels = RouterChannels([1, 2], lambda _: Mock())
-    polls = {site: [Fence("id", 0, site, 0, request_id=each) for each in (1, 2)] for site in (1, 2)}
-    assert [channels.open_request(poll, {1}) for poll in polls[1]] == [True, False]
-    assert [channels.open_request(poll, {1}) for poll in 2 * polls[2]] == [True, True, False, False]
-    assert channels.open_request(Fence("id", 0, 1, 5), {1})
-    channels.close_request(polls[1][0])
-    assert channels.open_request(polls[1][1], {1})
+def list_sent_requests(requests):
+    """Queue all of ``requests`` before any reply. Return the sent ones by concurrent call."""
+    channels, calls = RouterChannels([1, 2], lambda _: Mock()), []
+    for request in list(filter(channels.queue_request, requests)):
+        send = AsyncMock()
+        asyncio.run(channels.send_requests(request, send))
+        calls.append([each.args[0] for each in send.await_args_list])
+    assert channels.queue_request(requests[0])
+    return calls
+
+
+def test_a_router_has_only_one_open_poll():
+    polls = [Fence("id", 0, router, 0, request_id=each) for each in (1, 2) for router in (1, 2)]
+    fence = Fence("id", 0, 1, 5)
+    assert list_sent_requests([*polls, *polls, fence]) == [[polls[0]], [polls[1]], [fence]]
+
+
+def test_only_the_last_request_follows_an_open_one():
+    fences = [Fence("id", 0, 1, election_id) for election_id in (5, 5, 6, 7, 7)]
+    assert list_sent_requests(fences[:2]) == [[fences[0]]]
+    assert list_sent_requests(fences) == [[fences[0], fences[-1]]]
 
 
 class FakeChannel:

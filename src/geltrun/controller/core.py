@@ -349,17 +349,24 @@ class Controller:
     def _is_installing(self) -> bool:
         """Return whether most routers have an open request, or are about to get a next phase.
 
-        A campaign sends no plans, so a solve runs beside it.
+        A campaign sends no plans, so solves run beside it until its timeout. For a standby, late
+        replies show that the routers could use no further result, and may need its CPU time.
         """
-        is_leading = self._election.state is ElectionState.LEADING
-        if not (is_leading and self._rollout and self._has_result):
+        election, rollout = self._election, self._rollout
+        if not (rollout and self._has_result):
             return False
-        busy_routers = set(self._awaited_routers)
-        if self._batch_at_s < math.inf:
-            busy_routers.update(self._rollout.find_unfinished_routers())
-        return 2 * len(busy_routers) > len(
-            self._sessions.keys() - self._monitor.disconnected_routers
-        )
+        if self.is_standby:
+            busy_routers = self._monitor.find_late_routers()
+        elif (
+            election.state is ElectionState.LEADING or self._now_s >= election.campaign_timeout_at_s
+        ):
+            busy_routers = {router for router, each in self._sessions.items() if each.request}
+            if self._batch_at_s < math.inf:
+                busy_routers.update(rollout.find_unfinished_routers())
+        else:
+            return False
+        connected_routers = self._sessions.keys() - self._monitor.disconnected_routers
+        return 2 * len(busy_routers & connected_routers) > len(connected_routers)
 
     def _has_telemetry(self, now_s: float) -> bool:
         return self._estimated_cycle >= self._settings.get_cycle(now_s) - 1

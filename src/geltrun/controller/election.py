@@ -23,7 +23,7 @@ Invariants, among the instances of one generation (docs/design/elections.md has 
 The states::
 
     CAMPAIGNING --a quorum is fenced, and the others are revoked or time out--> LEADING
-    CAMPAIGNING, LEADING --a known router reports a higher ID--> STANDBY
+    CAMPAIGNING, LEADING --a known router reports a higher ID, or a heal is lost--> STANDBY
     CAMPAIGNING, LEADING --a report contradicts the table, or a revocation is due--> CAMPAIGNING
     STANDBY --``controller.monitor`` decides to take over--> CAMPAIGNING
 """
@@ -107,10 +107,7 @@ class Election:
 
     def start_term(self, now_s: float) -> None:
         """Campaign and rebuild the table, because another instance may have sent plans."""
-        # Its generation can cross a healing cut before the bundles are advertised as up.
-        may_be_healing = (
-            self._revoked_routers and self._reported_generation.generation_id > self.election_id
-        )
+        may_be_healing = self._has_lost_heal()
         self._start_campaign(now_s)
         if may_be_healing:
             self._heal_timeout_at_s = self.campaign_timeout_at_s
@@ -166,10 +163,7 @@ class Election:
             return True
         logger.info("router-%d reports election %d", status.router, status.election_id)
         if status.election_id > self.election_id and previous:
-            self.state, self.election_id = ElectionState.STANDBY, 0
-            self.sessions |= {router: RouterSession(self._settings) for router in self.sessions}
-            self._reservation_table.start_rebuild()
-            self._log(events.LeadershipChanged(now_s, is_standby=True))
+            self._become_standby(now_s)
         else:
             self.start_term(now_s)
         return False
@@ -202,6 +196,9 @@ class Election:
             return
         self._follow_migration()
         self._follow_returns(now_s)
+        if self._has_standbys and self._has_lost_heal():
+            self._become_standby(now_s)  # The winner is already connected to most routers.
+            return
         if self._revoking_routers and self._generation.generation_id != self.election_id:
             self._campaign_cycle = self._settings.get_cycle(now_s)  # The announcement dates it.
         if self._adopt_generation(now_s):
@@ -249,6 +246,17 @@ class Election:
             and router not in self.disconnected_routers
             and self._reservation_table.reserve_resumption(router, self.find_quorum_stamp().time_s)
         )
+
+    def _has_lost_heal(self) -> bool:
+        """The other side's generation can cross a cut before the bundles are advertised as up."""
+        is_later = self._reported_generation.generation_id > self.election_id
+        return is_later and bool(self._revoked_routers)
+
+    def _become_standby(self, now_s: float) -> None:
+        self.state, self.election_id = ElectionState.STANDBY, 0
+        self.sessions |= {router: RouterSession(self._settings) for router in self.sessions}
+        self._reservation_table.start_rebuild()
+        self._log(events.LeadershipChanged(now_s, is_standby=True))
 
     def _start_campaign(self, now_s: float) -> None:
         self._campaign_cycle = self._settings.get_cycle(now_s)
@@ -460,6 +468,7 @@ class Election:
         if is_own or not status.election_id:
             return False
         # A new report of a lower ID counts too: a deposed instance regains its quorum when a
-        # router that this one fenced loses its store.
+        # router that this one fenced loses its store. A revoked router's predates the generation.
         is_new = previous is None or _get_progress(previous) != _get_progress(status)
+        is_new &= not self.sessions[status.router].is_revoked
         return status.election_id > self.election_id or (self._is_table_built and is_new)

@@ -98,6 +98,11 @@ class RouterMonitor:
         """Without a quorum a leader sends no heartbeats, and need not hear of its successor."""
         return self._has_standbys and not self.is_quorum(self._reached_routers)
 
+    def find_late_routers(self) -> set[int]:
+        """Return those that do not answer, or whose last reply has missed the timeout of a poll."""
+        late_routers = {router for router, each in self._contacts.items() if each.lateness_s}
+        return late_routers | (self._contacts.keys() - self.answering_routers)
+
     def set_down_links(
         self,
         down_links: frozenset[int],

@@ -2,9 +2,13 @@
 
 A channel to a stopped router backs off between its attempts to connect, and so does TCP. Link state
 shows the router's return much sooner, and a new channel then connects at once.
+
+Each open call needs a connection, and a new one costs both ends a TLS handshake. Late replies would
+cause ever more of those, so a router has at most one open poll and one other request.
 """
 
-from collections.abc import Callable, Iterable, Set
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Set
 
 import grpc
 
@@ -21,22 +25,30 @@ class RouterChannels:
         self.clients = {router: RouterClient(channel) for router, channel in self._channels.items()}
         self._disconnected_routers: Set[int] = set()
         self._silent_routers: set[int] = set()  # without a status since they were disconnected
-        self._open_requests: dict[int, set[RouterRequest]] = {each: set() for each in self.clients}
+        # By router and whether they are polls: the request of the open call, and its successor.
+        self._requests = defaultdict[tuple[int, bool], list[RouterRequest]](list)
 
-    def open_request(self, request: RouterRequest, disconnected_routers: Set[int]) -> bool:
-        """Return False if it would only add load to an open call, which TCP already retries.
+    def queue_request(self, request: RouterRequest) -> bool:
+        """Return whether to start ``send_requests``. Otherwise the open call precedes ``request``.
 
-        Each poll that awaits a router's return would then take a handshake and a whole status.
+        A poll would then only repeat that call, which TCP already retries, so it is dropped.
         """
-        requests = self._open_requests[request.headend]
-        is_queued = is_status_poll(request) and request.headend in disconnected_routers
-        if request in requests or (is_queued and any(map(is_status_poll, requests))):
-            return False
-        requests.add(request)
-        return True
+        requests = self._get_queue(request)
+        if not requests:
+            requests.append(request)
+            return True
+        if not is_status_poll(request):
+            requests[1:] = [request] if request != requests[0] else []
+        return False
 
-    def close_request(self, request: RouterRequest) -> None:
-        self._open_requests[request.headend].remove(request)
+    async def send_requests(
+        self, request: RouterRequest, send: Callable[[RouterRequest], Awaitable[None]]
+    ) -> None:
+        """Pass ``request`` to ``send``, and then each successor."""
+        requests = self._get_queue(request)
+        while requests:
+            await send(requests[0])
+            del requests[0]
 
     async def send_request(self, request: RouterRequest, timeout_s: float) -> RouterReply:
         """Repeat a call that ``replace_channel`` has cancelled. The core would wait 2 s or more."""
@@ -45,7 +57,7 @@ class RouterChannels:
             try:
                 return await client.send_request(request, timeout_s)
             except grpc.aio.AioRpcError:
-                if client is self.clients[request.headend]:
+                if client is self.clients[request.headend] or self._get_queue(request)[1:]:
                     raise
 
     def record_status(self, router: int) -> None:
@@ -68,3 +80,6 @@ class RouterChannels:
     async def aclose(self) -> None:
         for channel in self._channels.values():
             await channel.close(None)
+
+    def _get_queue(self, request: RouterRequest) -> list[RouterRequest]:
+        return self._requests[request.headend, is_status_poll(request)]

@@ -223,8 +223,8 @@ class ControllerRuntime:
                 self._has_input.clear()
                 started_s = time.thread_time()
                 for request in self._core.advance(node_clock.read_time()):
-                    if self._routers.open_request(request, self._core.disconnected_routers):
-                        tasks.create_task(self._send_request(request))
+                    if self._routers.queue_request(request):
+                        tasks.create_task(self._routers.send_requests(request, self._send_request))
                 for router in self._routers.take_returned_routers(self._core.disconnected_routers):
                     watches[router].cancel()
                     await self._routers.replace_channel(router)
@@ -349,8 +349,6 @@ class ControllerRuntime:
                 self._announcer.record_acknowledged(request, request.election_id >> NONCE_BITS)
         except _CALL_ERRORS as error:
             _log_failure(f"request to router-{request.headend}", error)
-        finally:
-            self._routers.close_request(request)
 
     async def _run_planning_job(self, job: PlanningJob) -> None:
         sys.setswitchinterval(SWITCH_INTERVAL_S)

@@ -9,7 +9,6 @@ refusal.
 
 import math
 from collections.abc import Iterable, Mapping
-from dataclasses import asdict
 from typing import Any
 
 import numpy as np
@@ -73,7 +72,11 @@ def compute_max_plan_bytes(network: Network, path_count: int = MAX_PATHS_PER_POL
 
 def encode_request(request: RouterRequest, has_policies: bool = True) -> control_pb2.RouterRequest:
     if isinstance(request, Fence):
-        return control_pb2.RouterRequest(fence=control_pb2.Fence(**asdict(request)))
+        generation = request.generation and encode_fields(
+            request.generation, control_pb2.Generation
+        )
+        fence = encode_fields(request, control_pb2.Fence, generation=generation)
+        return control_pb2.RouterRequest(fence=fence)
     policies = _encode_policies(request.routing.policies) if has_policies else None
     allowance = _encode_allowance(request.routing.allowance)
     plan = encode_fields(request, control_pb2.Plan, policies=policies, allowance=allowance)
