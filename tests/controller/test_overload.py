@@ -18,6 +18,7 @@ from tests.controller.test_revocation import (
     set_links_failed,
     start_leader_on_each_side,
 )
+from tests.controller.test_standby import block_messages, count_takeovers
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
@@ -76,3 +77,14 @@ def test_no_solves_run_beside_a_campaign_that_waits_for_slow_writes():
     restart_controller(cluster)
     run_seconds(cluster, 3)
     assert count_solves_during_failures(cluster, NodeId(Role.CONTROLLER, 0)) == 0
+
+
+def test_a_standby_waits_while_the_leader_reconnects_to_one_router_after_another():
+    cluster = start_cluster(7, instance_count=2)
+    block_messages(cluster, 0, SITES[:3])
+    run_seconds(cluster, 5)
+    for _ in SITES[:3]:
+        del cluster.environment.blocked_channels[:2]
+        run_seconds(cluster, 2)
+    run_seconds(cluster, 10)
+    assert count_takeovers(cluster) == 1

@@ -1,6 +1,8 @@
 """A router's restart or lateness causes no work that the slice's traffic does not need."""
 
 import asyncio
+import math
+import time
 from functools import partial
 from unittest.mock import AsyncMock, Mock
 
@@ -253,10 +255,11 @@ def test_slow_routers_finish_each_rollout_while_link_state_keeps_changing():
 
 
 def test_only_a_silent_router_that_returns_gets_a_new_channel():
-    channels = RouterChannels([1, 2, 3], lambda _: Mock())
-    assert not channels.take_returned_routers({1, 2})
+    connected_at_s = dict.fromkeys([1, 2, 3], time.monotonic() - 10) | {4: math.inf}
+    channels = RouterChannels([1, 2, 3, 4], lambda each: Mock(connected_at_s=connected_at_s[each]))
+    assert not channels.take_returned_routers({1, 2, 4})
     channels.record_status(2)
-    assert not channels.take_returned_routers({1, 2})
+    assert not channels.take_returned_routers({1, 2, 4})
     assert channels.take_returned_routers(set()) == {1}
     assert not channels.take_returned_routers(set())
 

@@ -134,3 +134,25 @@ def test_the_next_controller_plans_for_a_site_whose_routers_have_uneven_traffic(
     cluster.run_seconds(CYCLE_S)
     assert cluster.routers[0].core.get_status().version > versions[0]
     assert cluster.compute_admitted_gbps() == pytest.approx(80)
+
+
+@pytest.mark.parametrize("return_s", [3, 7, 15])
+@pytest.mark.parametrize("is_controller_down", [False, True])
+def test_a_controller_that_starts_after_a_return_plans_for_both_siblings(
+    is_controller_down, return_s
+):
+    cluster = SimulatedSites(build_scenario(SHARED_LINKS, {("a", "d"): 80}))
+    cluster.stop_router(1)
+    cluster.run_seconds(23)
+    if is_controller_down:
+        cluster.stop_controllers()
+    cluster.start_router(1)
+    cluster.run_seconds(return_s * (1 + 2 * is_controller_down))
+    if not is_controller_down:
+        cluster.stop_controllers()
+    cluster.start_controller(cluster.machines[NodeId(Role.CONTROLLER, 0)])
+    cluster.run_seconds(3)
+    for _ in range(20):
+        cluster.run_seconds(1)
+        assert cluster.compute_admitted_gbps() == pytest.approx(80)
+    assert cluster.get_offered_rates(1).any()

@@ -26,6 +26,7 @@ from geltrun.controller.planning_job import (
     PlanningResult,
     RoutingPlanner,
 )
+from geltrun.controller.read_schedule import RECENT_READ_COUNT
 from geltrun.controller.reported_link_state import ReportedLinkState
 from geltrun.controller.reservations import ROUNDING_MARGIN, ReservationTable
 from geltrun.controller.restoration import Restoration
@@ -43,7 +44,7 @@ from geltrun.model.messages import Refusal, RouterReply, RouterRequest, RouterSt
 from geltrun.model.node import Instance
 from geltrun.model.plan import ForwardingKind, Plan, Routing
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings, Mode
-from geltrun.model.traffic import DemandEstimate, Telemetry
+from geltrun.model.traffic import MIN_READ_INTERVAL_S, DemandEstimate, Telemetry
 from geltrun.te.planner import Planner
 
 # Replies are acted on together: after the last one, or once none has arrived for as long as the
@@ -92,7 +93,7 @@ class Controller:
         self._granted_units: dict[int, bytes] = {}  # by router, until the next ``advance``
         self._result_expires_at_s = -math.inf
         self._unwritable_routers: set[int] = set()
-        self._idle_routers: set[int] = set()  # their last status has ``has_idle_plan``
+        self._idle_routers: set[int] = set()  # by their last status: empty, or on an idle plan
         self._started_routers: set[int] = set()  # since the last job
         self._status_deadline_s = now_s + FIRST_STATUS_TIMEOUT_S
         self._awaited_routers: set[int] = set()
@@ -442,7 +443,8 @@ class Controller:
 
     def _merge_status(self, status: RouterStatus, requested_at_s: float, now_s: float) -> None:
         self._deployment_ids[status.router] = status.deployment_id
-        if status.has_idle_plan != (status.router in self._idle_routers):
+        is_idle = status.has_idle_plan or status.kind is ForwardingKind.EMPTY
+        if is_idle != (status.router in self._idle_routers):
             self._idle_routers ^= {status.router}
         if status.has_failed_write != (status.router in self._unwritable_routers):
             self._unwritable_routers ^= {status.router}
@@ -483,10 +485,21 @@ class Controller:
             self._scheduler.set_moved_estimate(self._estimator.compute_estimate(cycle))
 
     def _anticipate_returns(self, now_s: float) -> None:
-        """An idle or starting router has no traffic to measure, but the next plan attracts it."""
+        """An idle or starting router has no traffic to measure, but the next plan attracts it.
+
+        A new instance has also missed each return that its last reads may precede.
+        """
         if now_s < self._scheduler.get_start_time(now_s):
             return
-        routers = (self._idle_routers | self._started_routers) - self._excluded_routers
+        routers: set[int] = set()
+        if waiting_routers := self._idle_routers | self._started_routers:
+            is_waiting = self._estimator.select_underloaded_routers(waiting_routers)
+            routers.update(np.flatnonzero(is_waiting).tolist())
+        if not self._has_result:
+            read_s = now_s - RECENT_READ_COUNT * MIN_READ_INTERVAL_S * self._settings.reaction_scale
+            entries = map(self._link_state.database.get_link_advertisement, self._sessions)
+            routers.update(each.origin for each in entries if each.sequence / 1000 > read_s)
+        routers -= self._excluded_routers
         time_s, cycle = self._settings.to_scenario_seconds(now_s), self._estimated_cycle
         if routers and self._estimator.anticipate_returns(routers, time_s):
             self._scheduler.set_moved_estimate(self._estimator.compute_estimate(cycle))

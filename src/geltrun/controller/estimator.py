@@ -166,8 +166,9 @@ class Estimator:
         return self._redivide_sites(has_changed, time_s)
 
     def anticipate_returns(self, routers: Collection[int], time_s: float) -> bool:
-        """Likewise, if one of ``routers`` is in service but has yet to take its site's traffic."""
-        return self._redivide_sites(self.select_underloaded_routers(routers), time_s)
+        """Likewise, for ``routers`` whose reads do not yet show their part of a site's traffic."""
+        is_returning = np.isin(np.arange(self._topology.router_count), list(routers))
+        return self._redivide_sites(is_returning & self._is_in_service, time_s)
 
     def select_underloaded_routers(self, routers: Collection[int]) -> BoolArray:
         """Return ``[router]``: those of ``routers`` with far less than an even part of a site."""

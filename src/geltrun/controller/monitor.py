@@ -74,6 +74,7 @@ class RouterMonitor:
         # Routers whose circuits are all retired. While such a router answers, it gets empty plans.
         self._retired_routers = self._contacts.keys() - config.network.topology.linked_routers
         self.takeover_at_s = math.inf
+        self._regained_routers: set[int] = set()  # by the leader, while a takeover has a reason
         self.cut_at_s = -math.inf  # when the links around the connected routers last changed
         self._bundles_changed_at_s = -math.inf
         self.revocable_at_s = -math.inf  # when the disconnected routers may be revoked
@@ -142,6 +143,8 @@ class RouterMonitor:
         """Return when the poll that ``reply`` answers was sent, or -inf if that is not known."""
         contact, self._last_router = self._contacts[reply.status.router], reply.status.router
         remaining_s = HEARTBEAT_TIMEOUT_INTERVALS * self._interval_s - reply.status.heartbeat_age_s
+        if remaining_s > 0 and not contact.has_heartbeats:
+            self._postpone_takeover(reply.status.router)
         contact.timeout_at_s, contact.has_heartbeats = math.inf, remaining_s > 0
         if not reply.election_id:
             contact.lateness_s = contact.compute_lateness(reply, now_s)
@@ -186,7 +189,7 @@ class RouterMonitor:
             delay_s = self._takeover_delay_s + INTERIM_DELAY_S
             self.takeover_at_s = min(self.takeover_at_s, now_s + delay_s)
         else:
-            self.takeover_at_s = math.inf
+            self.takeover_at_s, self._regained_routers = math.inf, set()
         self._led_at_s = now_s if election_id else self._led_at_s
         is_new_role, self._is_standby = self._is_standby == bool(election_id), not election_id
         polls = []
@@ -225,6 +228,12 @@ class RouterMonitor:
             *(each.polled_at_s + each.poll_delay_s for each in self._contacts.values()),
             *(self._contacts[router].timeout_at_s for router in self.answering_routers),
         )
+
+    def _postpone_takeover(self, router: int) -> None:
+        """The leader is still reconnecting, as at a heal. Each router restarts the delay once."""
+        if router not in self._regained_routers:
+            self._regained_routers.add(router)
+            self.takeover_at_s = math.inf
 
     def _poll_affected_routers(self, was_live_arc: BoolArray, silent_routers: Set[int]) -> None:
         """Find out which routers answer, among those that may have stopped or returned.

@@ -7,18 +7,22 @@ Each open call needs a connection, and a new one costs both ends a TLS handshake
 cause ever more of those, so a router has at most one open poll and one other request.
 """
 
+import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Set
 
 import grpc
 
 from geltrun.model.messages import RouterReply, RouterRequest, is_status_poll
-from geltrun.node.frames.channel import Channel
+from geltrun.node.frames.channel import NodeChannel
 from geltrun.protocols.rpc.clients import RouterClient
+
+# A channel that has connected this recently is in its handshakes, which a new one would repeat.
+MAX_HANDSHAKE_DURATION_S = 3.0
 
 
 class RouterChannels:
-    def __init__(self, routers: Iterable[int], open_channel: Callable[[int], Channel]) -> None:
+    def __init__(self, routers: Iterable[int], open_channel: Callable[[int], NodeChannel]) -> None:
         """The channels of ``open_channel`` must share no connection, and so no backoff."""
         self._open_channel = open_channel
         self._channels = {router: open_channel(router) for router in routers}
@@ -69,7 +73,8 @@ class RouterChannels:
         self._silent_routers -= returned_routers
         self._silent_routers |= disconnected_routers - self._disconnected_routers
         self._disconnected_routers = disconnected_routers
-        return returned_routers
+        max_time_s = time.monotonic() - MAX_HANDSHAKE_DURATION_S
+        return {e for e in returned_routers if self._channels[e].connected_at_s < max_time_s}
 
     async def replace_channel(self, router: int) -> None:
         """This cancels the calls on the previous channel."""

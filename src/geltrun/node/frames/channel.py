@@ -6,9 +6,11 @@ A server that does not answer the preface, such as a node of version 0.5.0, is c
 import asyncio
 import hmac
 import logging
+import math
 import os
 import random
 import socket
+import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Iterator
 from contextlib import aclosing, asynccontextmanager, closing, contextmanager, suppress
 from dataclasses import replace
@@ -194,6 +196,7 @@ class NodeChannel:
         self._connect_error = ""  # likewise
         self._timeouts: set[asyncio.Timeout] = set()  # of the calls that wait
         self._is_closed = False
+        self.connected_at_s = -math.inf  # monotonic; when the server last answered a preface
 
     async def __aenter__(self) -> Self:
         return self
@@ -380,6 +383,7 @@ class NodeChannel:
                 if await read_exactly(stream, PREFACE) != PREFACE:
                     stream.close()
                     return await self._connect_grpc()
+                self.connected_at_s = time.monotonic()
                 if connector.credentials:  # The server must prove that it is this node.
                     stream = await start_tls(stream, connector.credentials, str(self._node))
         return _FrameClient(stream, connector.authenticator.build_metadata(self._node))
