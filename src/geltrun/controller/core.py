@@ -330,13 +330,11 @@ class Controller:
             self._keep_restored_routings(job, now_s)
 
     def _compute_hold_time(self) -> float:
-        """A router without traffic may have an idle plan, which only its status shows."""
+        """Only a status shows a recent return, or that a router without traffic is idle."""
         if self._now_s < self._status_deadline_s and self.config.network.topology.has_routers:
             unknown_routers = self._sessions.keys() - self._deployment_ids.keys()
-            if (
-                unknown_routers
-                and self._estimator.select_underloaded_routers(unknown_routers).any()
-            ):
+            is_underloaded = self._estimator.select_underloaded_routers(unknown_routers)
+            if is_underloaded.any() or not self.has_router_status:
                 return self._status_deadline_s
         return self._compute_restoration_end(self._now_s)
 
