@@ -494,7 +494,8 @@ class Controller:
             is_waiting = self._estimator.select_underloaded_routers(waiting_routers)
             routers.update(np.flatnonzero(is_waiting).tolist())
         if not self._has_result:
-            read_s = now_s - RECENT_READ_COUNT * MIN_READ_INTERVAL_S * self._settings.reaction_scale
+            age_s = RECENT_READ_COUNT * MIN_READ_INTERVAL_S * self._settings.reaction_scale
+            read_s = max(now_s - age_s, self._settings.epoch_s)
             entries = map(self._link_state.database.get_link_advertisement, self._sessions)
             routers.update(each.origin for each in entries if each.sequence / 1000 > read_s)
         routers -= self._excluded_routers
