@@ -1,0 +1,16 @@
+# A controller that started after a router's return took that router's allowance away
+
+**Found by** a model that tested the cluster at its limits, as processes, in three of three runs.
+
+**How it showed.** A site with two routers carried all of its 80 Gbps. Its controller restarted 7 s after one of them had returned, and the site then admitted 64 Gbps for 16 s.
+
+**Cause.** The new controller's last reads covered the outage, so it estimated one router at the whole site and the other at 0. It had seen no change of service, and the returned router had no idle plan.
+
+**Fix.** Before its first result, a controller divides the estimate of a site evenly if one of its routers has advertised its links within the last three reads. An advertisement's sequence is its time, so no message changed.
+The first job waits up to 1 s for a status, which has the link state. An `empty` router now counts like one with an idle plan.
+
+Dividing every estimate evenly would have brought back [an earlier bug](uneven-ingress-is-planned-evenly.md). Requiring the router to have under half of its part left 7% lost, since a read can cover half of the return.
+
+**Cost.** If a site's traffic is uneven, and one of its links changed in the 30 s before a controller's start, that site is planned evenly until the next reads.
+
+**Test.** `test_a_controller_that_starts_after_a_return_plans_for_both_siblings`, and the case `sites/starting-controller-starves-returned-sibling`.
