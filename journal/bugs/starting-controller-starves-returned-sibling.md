@@ -6,7 +6,7 @@
 
 **Cause.** The new controller's last reads covered the outage, so it estimated one router at the whole site and the other at 0. It had seen no change of service, and the returned router had no idle plan.
 
-**Fix.** Before its first result, a controller divides the estimate of a site evenly if one of its routers has advertised its links within the last three reads. An advertisement's sequence is its time, so no message changed.
+**Fix.** Before its first result, a controller divides the estimate of a site evenly if one of its routers has advertised its links, or was drained or undrained, within the last three reads. Each record's sequence is its time, so no message changed.
 The first job waits up to 1 s for a status, which has the link state. An `empty` router now counts like one with an idle plan.
 
 Dividing every estimate evenly would have brought back [an earlier bug](uneven-ingress-is-planned-evenly.md). Requiring the router to have under half of its part left 7% lost, since a read can cover half of the return.

@@ -1,4 +1,5 @@
 from dataclasses import replace
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -12,6 +13,7 @@ from geltrun.model.messages import LinkAdvertisement
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance, Routing
 from geltrun.router.ingress import IngressAnnouncement
+from tests.intent_writes import build_write
 from tests.simulated_sites import CYCLE_S, SimulatedSites, build_scenario
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
@@ -156,3 +158,16 @@ def test_a_controller_that_starts_after_a_return_plans_for_both_siblings(
         cluster.run_seconds(1)
         assert cluster.compute_admitted_gbps() == pytest.approx(80)
     assert cluster.get_offered_rates(1).any()
+
+
+def test_a_controller_that_starts_after_an_undrain_plans_for_both_siblings():
+    cluster = SimulatedSites(build_scenario(SHARED_LINKS, {("a", "d"): 80}))
+    cluster.write_flag(IntentKind.ROUTER_DRAIN, 1, duration_s=23)
+    write = build_write(IntentKind.ROUTER_DRAIN, 1, False, int(1000 * cluster.scheduler.now_s))
+    cluster.routers[0].run_step(partial(cluster.routers[0].core.receive_intent, write))
+    cluster.run_seconds(5)
+    cluster.stop_controllers()
+    cluster.start_controller(cluster.machines[NodeId(Role.CONTROLLER, 0)])
+    for _ in range(20):
+        cluster.run_seconds(1)
+        assert cluster.compute_admitted_gbps() == pytest.approx(80)

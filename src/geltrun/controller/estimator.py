@@ -168,7 +168,7 @@ class Estimator:
     def anticipate_returns(self, routers: Collection[int], time_s: float) -> bool:
         """Likewise, for ``routers`` whose reads do not yet show their part of a site's traffic."""
         is_returning = np.isin(np.arange(self._topology.router_count), list(routers))
-        return self._redivide_sites(is_returning & self._is_in_service, time_s)
+        return self._redivide_sites(is_returning, time_s)
 
     def select_underloaded_routers(self, routers: Collection[int]) -> BoolArray:
         """Return ``[router]``: those of ``routers`` with far less than an even part of a site."""

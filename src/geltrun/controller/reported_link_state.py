@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import BoolArray
-from geltrun.model.intent import COPY_COUNT, IntentRecord
+from geltrun.model.intent import COPY_COUNT, IntentKey, IntentKind, IntentRecord
 from geltrun.model.link_state import LinkStateDatabase, list_changed_indexes
 from geltrun.model.messages import Advertisement, LinkAdvertisement, RouterStatus
 from geltrun.model.topology import Topology
@@ -150,6 +150,17 @@ class ReportedLinkState:
         is_reachable = self.database.find_reachable_routers(router)
         is_inner = is_reachable[topology.link_source[index]]
         return frozenset(index[is_inner & is_reachable[topology.link_target[index]]].tolist())
+
+    def select_changed_routers(self, routers: Iterable[int], since_s: float) -> set[int]:
+        """Return those whose links or drain have changed. Each sequence is a time in ms."""
+        database, min_sequence = self.database, 1000 * since_s
+        keys = {e.key for e in database.intent_records if e.version.sequence > min_sequence}
+        return {
+            router
+            for router in routers
+            if database.get_link_advertisement(router).sequence > min_sequence
+            or IntentKey(IntentKind.ROUTER_DRAIN, router) in keys
+        }
 
     def _update_database(self) -> None:
         """Merge the entries that count now. Start anew only if one of its own no longer does."""
