@@ -82,6 +82,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 - [The cut that seemed to have become slower](slow-cut-after-a-return.md)
 - [Hard cases on 10 cores](hard-cases.md)
+- [Recovery at the limits](recovery-at-the-limits.md)
 - [Speed against 0.6.0](speed-against-0-6.md)
 - [Plans for returning routers, one by one](returning-one-by-one.md)
 - [A large cut that heals as one change](heal-barrier.md)

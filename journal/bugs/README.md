@@ -699,3 +699,4 @@
 - [Beside a frozen slice, another slice claimed detours that it could not get](claims-ignore-held-shares.md)
 - [A slice whose solver failed kept its claims](failed-solver-keeps-idle-loans.md)
 - [A slice lent the share of a failed router, which its sibling needed](relay-lends-failed-siblings-share.md)
+- [A controller that started after a router's return took that router's allowance away](starting-controller-starves-returned-sibling.md)

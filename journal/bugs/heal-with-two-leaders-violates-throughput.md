@@ -2,11 +2,24 @@
 
 **Found by** [the drill of 1,000 routers](../fleet-drill.md#why-the-heal-violated-the-promise) on 227 machines, at 6df69607 with seed 9784, in one run.
 
-**How it showed.** The cycle with a region's partition and its heal carried 92.5% of central.
+**How it showed.** The cycle with a region's partition and its heal carried 92.5% of central. In three slices with a leader on each side, the winner's fences came 2.5 to 5.8 s late, and two losers took over again.
 
-**Cause.** Three slices had a leader on each side. The heal revoked the losers' routers at once, but the winners' fences reached them only after 2.5 to 5.8 s, and two losers took over again. First plans came after 6.1 to 7.4 s.
-Why the fences were late is not established. The hypervisor withheld 47% of the CPU time.
+**Reproduction.** `python -m experiments.large_cluster.two_regions DIRECTORY --routers 180 --slices 2` on 12 cores has TLS, round trips of 150 ms, and half a core per controller. It shows the same late plans and second takeovers.
+The drill's logs are gone, so that it had these causes too is an inference.
 
-**Fix.** None.
+**Causes.** A thread sampled the event loops' stacks every 10 ms.
 
-**Test.** None. It has shown only with real round trips: `python -m experiments.large_cluster prepare DIRECTORY --seed 9784 --hosts FILE`.
+1. **TLS handshakes filled the event loop:** 3.4 of the 10 s after one heal, and 4.3 s with the rest of connecting. Each open call needs its own connection. Late replies caused further polls, and each further campaign a further fence, so a slow loop opened ever more.
+   The first answer from behind the cut also replaced the channels of all other routers there, in the middle of their handshakes.
+2. **The loser often campaigned,** up to three times in 0.5 s, because the winner's generation reached it before the winner's election ID. It then deposed the winner, and had to connect to the majority.
+3. **The winner campaigned too,** because the revoked routers reported the loser's election ID. That is a write on every router, and no plan until a quorum has answered.
+4. **A standby took over while the winner was reconnecting,** 4 to 6.75 s after its own last heartbeat, which cost another campaign.
+
+We had suspected the solve beside the campaign, and the GIL. A solve ran in 2 of those 10 s, and the loop was as late without one. Collections of garbage stopped the loop for up to 0.4 s, and copying each fence for its encoding took 0.5 s in all.
+
+**Fix.** A router has one open poll and one other request, and a channel that has just connected is kept. The loser yields to the later generation. A revoked router's lower ID starts no campaign, since an instance that sends plans in a generation has at least its ID.
+Each router whose heartbeats resume restarts a standby's delay once. With only the limit on calls and the changes of 2 and 3, 300 routers showed no gain: the loser took over in both heals.
+
+**Cost.** If the winner stops just before the heal, the loser leads again only after a standby's delay. After a partition of a few seconds, a poll waits for TCP's retransmission, where a new one would have connected.
+
+**Test.** `tests/controller/test_overload.py`, `test_a_router_has_only_one_open_poll` and `test_only_the_last_request_follows_an_open_one`. [The measurements](../recovery-at-the-limits.md#a-heal-with-two-leaders) show what is left.
