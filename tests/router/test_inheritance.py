@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from checking.fuzzing import SETTINGS
-from checking.inheritance import InheritanceSchedule
+from checking.inheritance import InheritanceSchedule, PlanInheritanceSchedule
 from checking.invariants import CheckedCluster, InvariantError
 from checking.siblings import build_sibling_network
 from geltrun.controller.core import Controller
@@ -143,6 +143,21 @@ def test_random_fault_schedules_without_controllers_keep_every_invariant(seed):
     schedule = InheritanceSchedule(seed)
     schedule.run()
     assert schedule.environment.fault_count["inheritance"]
+
+
+def test_a_random_fault_schedule_with_inheritance_on_plans_keeps_every_invariant():
+    def count_heirs():
+        inheritances = (e.core.forwarding.inheritance for e in schedule.cluster.routers.values())
+        heir_counts.add(sum(bool(each.inherited_part) for each in inheritances))
+
+    kinds, heir_counts = ("crash", "router_pause", "link_failure", "partition"), {0}
+    for seed in range(103, 111):  # A change of the protocol shifts the draws of each.
+        schedule = PlanInheritanceSchedule(seed, None, kinds)
+        schedule.cluster.extra_checks.append(count_heirs)
+        schedule.run()
+        if max(heir_counts):
+            break
+    assert max(heir_counts) > 0
 
 
 def test_a_drain_is_not_complete_while_a_safe_plan_ends_at_the_router():
