@@ -31,7 +31,7 @@ So all that is held, apart from the inherited parts, leaves at least the remaind
 Each thus divides by at least their number, and the parts sum to at most the largest remainder. No step depends on what a controller has sent. The assumptions are those of the safe plans' claims: link state floods within 1 s, and in order.
 
 Version 0.6.0 cannot decode a plan request, and so treats it as a request that limits nobody. Its acceptance lacks the mark, so no claim follows beside such a router.
-If it was down, it reads the claim as one of safe plans that names it, which is the limit that the heir assumes. This is by reading; no mixed cluster was run.
+If it was down, it reads the claim as one of safe plans that names it, which is the limit that the heir assumes. A simulation with the module of 0.6.0 on the failed router, on an heir or on a third router confirmed both, and kept the share. No mixed cluster ran as processes.
 
 ## What it costs
 
