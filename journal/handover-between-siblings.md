@@ -47,6 +47,11 @@ Each part by itself:
 
 On processes the case loses 68 Gbit in 6.3 s, none of them `interactive`. Before that last part it lost 77 in 24.6 s. Each is one run.
 
+## A wrong assumption
+
+The first version divided the site's total evenly for the present traffic too. A tester's drivers had 80 Gbps at one router and none at the other, and the idle one's drain cut its sibling to 55 for 3 s.
+Each router now keeps its estimated traffic, and takes an equal part of only the absent ones' (`test_the_drain_of_a_router_with_little_traffic_throttles_no_sibling`).
+
 ## Costs
 
 Each router of the site gets up to four more plans. If the only controller stops inside a return's handover, the returning router keeps the smaller allowance until a controller starts or the leases end.

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from geltrun.model.classes import TrafficClass
+from geltrun.model.ingress import IngressTimeline
 from geltrun.model.intent import IntentKind
 from geltrun.model.shares import ShareMode
 from geltrun.model.traffic import TrafficSeries
@@ -109,3 +110,17 @@ def test_the_reserve_of_a_drained_router_leaves_its_sibling_a_margin_for_errors(
     bottleneck_arc = cluster.scenario.topology.link_arcs[LINKS.index(("hub", "d", 100)), 0]
     allowance = cluster.routers[1].core.allowance.to_dense(cluster.scenario.topology.arc_count)
     assert 100 * allowance[bottleneck_arc] > 1.08 * 80
+
+
+@pytest.mark.parametrize("fraction", [0.0, 0.1])
+def test_the_drain_of_a_router_with_little_traffic_throttles_no_sibling(fraction, monkeypatch):
+    def get_fractions(timeline, time_s, *_):
+        own_fraction = fraction * timeline.get_state(time_s)[0]
+        return np.array([own_fraction, 1 - own_fraction, 1, 1])
+
+    for name in "get_fractions", "compute_mean_fractions":
+        monkeypatch.setattr(IngressTimeline, name, get_fractions)
+    cluster = start_cluster(0, 80)
+    cluster.run_seconds(CYCLE_S)
+    set_drain(cluster, True)
+    assert measure_loss(cluster).sum() < 1

@@ -119,14 +119,15 @@ class Handover:
         return self._divisions[move]
 
     def _divide_site(self, move: _Move) -> _Division:
+        """A router keeps its estimated traffic, and takes an equal part of the absent ones'."""
         result, routers = self._result, sorted(move.members)
         assert result.matrix_gbps is not None
         assert result.capacity_gbps is not None
         capacity_gbps = self._network.arc_ceilings.soft * result.capacity_gbps
         matrices_gbps = np.zeros((2, *result.matrix_gbps.shape))
-        site_gbps = result.matrix_gbps[routers].sum(axis=0)
         for row, members in enumerate([move.present_routers, move.future_routers]):
-            matrices_gbps[row, list(members)] = site_gbps / len(members)
+            moved_gbps = result.matrix_gbps[list(move.members - members)].sum(axis=0) / len(members)
+            matrices_gbps[row, list(members)] = result.matrix_gbps[list(members)] + moved_gbps
         planned = {router: result.routings[router] for router in routers}
         routings = _divide_allowances(planned, matrices_gbps, capacity_gbps)
         loss, planned_loss = (
