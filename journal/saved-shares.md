@@ -8,10 +8,11 @@ A restarted router uses 3% of its shares until it has learnt what was acknowledg
 | Let a slice use its provisioned share once all other slices have acknowledged the recall | Not built. It is safe, but helps only while the other slices keep running, and not when one machine holds all agents. |
 | Read the state back from the device | Not built. Every driver would need it, and rate limits do not tell the shares. |
 | Save the shares in the store | Not built. Each acknowledgment would wait for an fsync and for the witnesses. |
-| Save them in a file that is never synced | Chosen. |
+| Save them in the data directory, without a sync | Built first. A model that tested it saw that a stalled disk would then block the agent's event loop, and with it the hellos. |
+| Save them in `/dev/shm` | Chosen. |
 
-The shares matter only while the kernel has kept running, since the device is otherwise down or cut off. So the page cache is durable enough. The file is written before any output of the step that changed the shares,
-and once a second. It counts for 5 s and on the same boot, which excludes restored copies, and the next process deletes it.
+The shares matter only while the kernel has kept running, since the device is otherwise down or cut off. So memory is durable enough. The file is written before any output of the step that changed the shares,
+and once a second. It counts for 5 s, and the next process deletes it. An agent whose `/dev/shm` ends with it, as in a container, gains nothing.
 
 The new process is then like a paused router that has returned its loans. Others acknowledge in a router's name only after a cut, so a cut that the file does not list voids it, as does another deployment.
 

@@ -5,6 +5,7 @@ import json
 import math
 from contextlib import asynccontextmanager
 from dataclasses import replace
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -91,6 +92,16 @@ async def test_a_rate_is_unknown_until_cached_counters_have_changed(tmp_path, mo
         ).data_plane_error:
             await asyncio.sleep(0.02)
     assert state.offered_byte_count[3] == 10**15  # for gNMI and the metrics
+
+
+@run_in_event_loop
+async def test_the_shares_are_saved_outside_the_data_directory(tmp_path, monkeypatch):
+    """They are written on the event loop, which a stalled disk must not block."""
+    write_device(tmp_path, monkeypatch)
+    async with start_cluster(tmp_path) as cluster:
+        file = cluster.services["router-0"]._runtime._shares_file
+        assert file.shares
+        assert file._path.parent == Path("/dev/shm")
 
 
 def test_the_admitted_counter_follows_the_rate_limits():

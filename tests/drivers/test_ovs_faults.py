@@ -185,6 +185,20 @@ async def test_a_pause_of_the_agent_fails_no_link(testbed):
 
 
 @run_in_event_loop
+async def test_an_agent_that_is_short_of_cpu_time_fails_no_link(testbed, monkeypatch):
+    monkeypatch.setattr(ovs_driver, "OUTAGE_DELAY_S", 0.2)
+    monkeypatch.setattr(ovs_driver, "OUTAGE_STEP_COUNT", 1)
+    listener = Mock()
+    task = asyncio.create_task(testbed.drivers[0].run(listener))
+    monkeypatch.setattr(ovs_driver, "READ_TIMEOUT_S", 1000.0)
+    while listener.receive_counters.call_count < 2:
+        time.sleep(0.31)  # Each iteration of the event loop takes that long.
+        await asyncio.sleep(0)
+    task.cancel()
+    assert not any(each.args[0] for each in listener.set_failed_links.call_args_list)
+
+
+@run_in_event_loop
 async def test_a_switch_that_ends_while_it_starts_is_started_again(testbed, monkeypatch):
     def start_daemon(*arguments):
         daemons.append(start_original(*arguments))

@@ -1,42 +1,62 @@
+import os
+
 import pytest
 
-from geltrun.model.shares import SavedShares
+from geltrun.model.shares import MAX_SAVED_SHARES_AGE_S, SavedShares
 from geltrun.storage import saved_shares
-from geltrun.storage.saved_shares import MAX_AGE_S, SavedSharesFile
+from geltrun.storage.saved_shares import SavedSharesFile
 
 SHARES = SavedShares(b"\1\2", b"hash", frozenset({7}))
 
 
 @pytest.fixture
-def store_path(tmp_path, monkeypatch):
+def path(tmp_path, monkeypatch):
+    """Return the file, which has ``SHARES``."""
+    monkeypatch.setattr(saved_shares, "MEMORY_DIRECTORY", tmp_path)
     monkeypatch.setattr(saved_shares, "_read_uptime", lambda: 100.0)
-    file = SavedSharesFile(tmp_path / "store")
+    file = SavedSharesFile("router")
     file.write_shares(SavedShares(bytes(100), b"", frozenset()))
     file.write_shares(SHARES)
-    return tmp_path / "store"
+    [path] = tmp_path.iterdir()
+    return path
 
 
-def test_only_the_next_process_gets_the_last_shares(store_path):
-    assert [SavedSharesFile(store_path).take_shares() for _ in range(2)] == [SHARES, None]
+def take_shares(owner="router"):
+    return SavedSharesFile(owner).take_shares()
 
 
-@pytest.mark.parametrize("uptime_s", [99.0, 100.0 + MAX_AGE_S])
-def test_shares_from_another_time_are_ignored(store_path, monkeypatch, uptime_s):
+def test_only_the_routers_next_process_gets_the_last_shares(path):
+    assert [take_shares("another"), take_shares(), take_shares()] == [None, SHARES, None]
+
+
+@pytest.mark.parametrize("uptime_s", [99.0, 100.0 + MAX_SAVED_SHARES_AGE_S])
+def test_shares_from_another_time_are_ignored(path, monkeypatch, uptime_s):
     monkeypatch.setattr(saved_shares, "_read_uptime", lambda: uptime_s)
-    assert SavedSharesFile(store_path).take_shares() is None
+    assert take_shares() is None
 
 
-def test_shares_from_another_boot_are_ignored(store_path, monkeypatch, tmp_path):
-    (path := tmp_path / "boot_id").write_text("another")
-    monkeypatch.setattr(saved_shares, "BOOT_ID_PATH", path)
-    assert SavedSharesFile(store_path).take_shares() is None
+def test_an_incomplete_file_is_ignored(path):
+    path.write_bytes(path.read_bytes()[:-1])
+    assert take_shares() is None
 
 
-def test_a_failed_write_deletes_the_outdated_shares(store_path, monkeypatch):
+@pytest.mark.skipif(os.geteuid() != 0, reason="chown needs root")
+def test_the_file_of_another_user_is_ignored(path):
+    os.chown(path, 12345, -1)
+    assert take_shares() is None
+
+
+def test_an_abandoned_file_is_deleted(path):
+    os.utime(path, (0, 0))
+    take_shares("another")
+    assert not path.exists()
+
+
+def test_a_failed_write_deletes_the_outdated_shares(path, monkeypatch):
     def refuse_open(*_):
         raise OSError
 
     with monkeypatch.context() as patch:
         patch.setattr(saved_shares.os, "open", refuse_open)
-        SavedSharesFile(store_path).write_shares(None)
-    assert SavedSharesFile(store_path).take_shares() is None
+        SavedSharesFile("router").write_shares(None)
+    assert take_shares() is None

@@ -17,6 +17,7 @@ from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_ze
 SHARE_UNIT_COUNT = 2**16 - 1
 RECORD_TIME_COUNT = 4
 GRANT_TIME_STEP_S = 0.25  # see ``SliceGrants``
+MAX_SAVED_SHARES_AGE_S = 5.0  # it covers the restarts that keep a router's links up
 
 
 class ShareMode(StrEnum):

@@ -100,11 +100,12 @@ class RouterRuntime:
             if isinstance(data_plane, DataPlane)
             else DriverAdapter(data_plane, self, self._finish_apply, self._record_state_loss)
         )
-        has_gate, self._shares_file = self._driver is not data_plane, SavedSharesFile(store.path)
-        saved_shares = self._shares_file.take_shares()
-        self._sequencer = Sequencer(
-            self._core, node_clock, True, has_gate, saved_shares if has_gate else None
+        has_gate = self._driver is not data_plane
+        self._shares_file = SavedSharesFile(
+            f"{settings.epoch_s} {config.router} {store.path.resolve()}"
         )
+        saved_shares = self._shares_file.take_shares() if has_gate else None
+        self._sequencer = Sequencer(self._core, node_clock, True, has_gate, saved_shares)
         self.is_withdrawn = False  # see ``device_gate``
         self._solver = SolverProcess(
             settings.class_priority,

@@ -1,59 +1,64 @@
 """Passes a router's shares to its next process on the same running kernel.
 
-The file is never synced. It counts only for ``MAX_AGE_S`` after its last write, so one
-from before a reboot or from a restored copy is ignored.
+The file is in memory, so a stalled disk delays no write, and no reboot or restored disk brings an
+old one back. It counts only for ``MAX_SAVED_SHARES_AGE_S`` after its last write, in case another
+release has run in between.
 """
 
+import hashlib
 import os
 import time
-import zlib
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from geltrun.model.codec import decode_value, encode_value
-from geltrun.model.shares import SavedShares
-from geltrun.storage.store import BOOT_ID_PATH
+from geltrun.model.shares import MAX_SAVED_SHARES_AGE_S, SavedShares
 
+MEMORY_DIRECTORY = Path("/dev/shm")
 REFRESH_INTERVAL_S = 1.0  # of the writes, while the shares do not change
-MAX_AGE_S = 5.0  # it covers the restarts that keep the router's links up
-_CHECKSUM_BYTES = 4
+ABANDONED_AGE_S = 60.0  # any router that starts deletes such a file
+_PREFIX = "geltrun-shares-"
 
 
 class SavedSharesFile:
-    """No method raises on a disk error. The next process then has no shares."""
+    """No method raises on an error of the file system. The next process then has no shares."""
 
-    def __init__(self, store_path: Path) -> None:
-        self._path, self._boot_id = Path(f"{store_path}-shares"), BOOT_ID_PATH.read_bytes()
+    def __init__(self, owner: str) -> None:
+        """``owner`` identifies the router among all of this machine's."""
+        digest = hashlib.sha256(f"{os.geteuid()} {owner!r}".encode()).hexdigest()
+        self._path = MEMORY_DIRECTORY / f"{_PREFIX}{digest[:32]}"
         self.shares: SavedShares | None = None  # of the last ``write_shares``
 
     def take_shares(self) -> SavedShares | None:
         """Delete the file. If that fails, its writer could not delete outdated shares either."""
+        _delete_abandoned_files()
         with suppress(OSError, msgspec.DecodeError):
-            content = self._path.read_bytes()
-            self._path.unlink()
-            checksum, payload = content[:_CHECKSUM_BYTES], content[_CHECKSUM_BYTES:]
-            if checksum == self._compute_checksum(payload):
-                saved_at_s, shares = decode_value(payload, tuple[float, SavedShares | None])
-                if 0 <= _read_uptime() - saved_at_s < MAX_AGE_S:
-                    return shares
+            flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
+            with os.fdopen(os.open(self._path, flags), "rb") as file:
+                self._path.unlink()
+                if os.fstat(file.fileno()).st_uid == os.geteuid():  # Any user can create one.
+                    saved_at_s, shares = decode_value(file.read(), tuple[float, SavedShares | None])
+                    if 0 <= _read_uptime() - saved_at_s < MAX_SAVED_SHARES_AGE_S:
+                        return shares
         return None
 
     def write_shares(self, shares: SavedShares | None) -> None:
-        """Overwrite in place, since ext4 flushes a file that is replaced or emptied first."""
-        self.shares, payload = shares, encode_value((_read_uptime(), shares))
-        try:
-            with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o644), "wb") as file:
-                file.write(self._compute_checksum(payload) + payload)
-                file.truncate()
-        except OSError:
-            with suppress(OSError):
-                self._path.unlink()
+        self.shares = shares
+        with suppress(OSError):
+            self._path.unlink(missing_ok=True)
+            flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
+            with os.fdopen(os.open(self._path, flags, 0o600), "wb") as file:
+                file.write(encode_value((_read_uptime(), shares)))
 
-    def _compute_checksum(self, payload: bytes) -> bytes:
-        """It covers the kernel's boot ID too."""
-        return zlib.crc32(self._boot_id + payload).to_bytes(_CHECKSUM_BYTES)
+
+def _delete_abandoned_files() -> None:
+    for path in MEMORY_DIRECTORY.glob(f"{_PREFIX}*"):
+        with suppress(OSError):
+            status = path.lstat()
+            if status.st_uid == os.geteuid() and status.st_mtime < time.time() - ABANDONED_AGE_S:
+                path.unlink()
 
 
 def _read_uptime() -> float:

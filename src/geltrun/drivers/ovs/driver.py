@@ -37,7 +37,8 @@ READ_TIMEOUT_S = 5.0
 # A switch that has not responded for this long forwards nothing, although its interfaces keep
 # their carriers. One that restarts sooner keeps its links.
 OUTAGE_DELAY_S = 2.5
-OUTAGE_STEP_COUNT = 10  # in which that is counted, so that a pause of the agent is only one
+# In which that is counted. A late step does not count, since the agent itself was not reading.
+OUTAGE_STEP_COUNT = 10
 
 logger = logging.getLogger(__name__)
 
@@ -131,14 +132,17 @@ class OvsDriver(Driver):
 
     def _start_outage_timer(self, listener: DriverListener, step: int = 1) -> asyncio.TimerHandle:
         def count_step() -> None:
-            if step < OUTAGE_STEP_COUNT:
-                self._outage_timer = self._start_outage_timer(listener, step + 1)
+            next_step = step + (time.monotonic() < late_at_s)
+            if next_step <= OUTAGE_STEP_COUNT:
+                self._outage_timer = self._start_outage_timer(listener, next_step)
                 return
             logger.error("the switch does not respond, so its links count as failed")
             self._is_switch_down = True
             self._set_failed_links(frozenset(self._list_links()), listener)
 
-        return asyncio.get_running_loop().call_later(OUTAGE_DELAY_S / OUTAGE_STEP_COUNT, count_step)
+        step_s = OUTAGE_DELAY_S / OUTAGE_STEP_COUNT
+        late_at_s = time.monotonic() + step_s + POLL_INTERVAL_S
+        return asyncio.get_running_loop().call_later(step_s, count_step)
 
     def _cancel_outage_timer(self) -> None:
         if self._outage_timer:

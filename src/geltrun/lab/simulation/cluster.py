@@ -152,7 +152,8 @@ class SimulatedCluster:
         if self.share_network:
             del self.share_network.speakers[router]
         if router in self.routers:
-            self.routers.pop(router).is_alive = False
+            process = self.routers.pop(router)
+            process.is_alive, process.machine.stopped_at_s = False, self.scheduler.now_s
             self.report_ingress_state(router, None)
 
     def report_ingress_state(self, router: int, state: IngressState | None) -> None:

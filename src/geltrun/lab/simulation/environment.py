@@ -1,5 +1,6 @@
 """Everything that a simulated node does not control: its network, disk, CPU and clock."""
 
+import math
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -33,7 +34,8 @@ class Machine:
     boot_count: int = 0
     wall_clock_error_s: float = 0.0  # the sum of its steps
     device: Device | None = None  # without one, a router's state is in force at once
-    saved_shares: SavedShares | None = None  # unlike the real file, they never get too old
+    saved_shares: SavedShares | None = None
+    stopped_at_s: float = -math.inf  # true time, of its router's last process
 
     @property
     def marker(self) -> WriteMarker:

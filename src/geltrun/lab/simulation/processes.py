@@ -31,7 +31,7 @@ from geltrun.model.messages import (
     RouterStatus,
 )
 from geltrun.model.node import Instance, NodeId, Role
-from geltrun.model.shares import ShareMessage
+from geltrun.model.shares import MAX_SAVED_SHARES_AGE_S, ShareMessage
 from geltrun.model.traffic import Telemetry
 from geltrun.model.write_marker import WriteMarker
 from geltrun.router.core import Router
@@ -154,7 +154,9 @@ class RouterProcess(Process):
         self.expires_at_s = math.inf  # true time; the data plane then stops admitting
         self._ingress_state: IngressState | None = None
         has_share_agent = cluster.share_network is not None
-        shares = machine.saved_shares if machine.device and machine.device.is_running() else None
+        is_recent = cluster.scheduler.now_s - machine.stopped_at_s < MAX_SAVED_SHARES_AGE_S
+        is_same_boot = machine.device and machine.device.is_running()
+        shares = machine.saved_shares if is_recent and is_same_boot else None
         has_gate = bool(machine.device)
         self.sequencer = Sequencer(self.core, self.clock, has_share_agent, has_gate, shares)
 
