@@ -176,25 +176,15 @@ async def test_the_links_of_a_hung_switch_fail_before_its_read_times_out(testbed
 
 
 @run_in_event_loop
-async def test_a_pause_of_the_agent_fails_no_link(testbed):
-    async with run_driver(testbed) as listener:
-        time.sleep(ovs_driver.OUTAGE_DELAY_S + 0.1)
-        poll_count = listener.receive_counters.call_count
-        await wait_until(lambda: listener.receive_counters.call_count > poll_count + 1)
-    assert not any(each.args[0] for each in listener.set_failed_links.call_args_list)
-
-
-@run_in_event_loop
 async def test_an_agent_that_is_short_of_cpu_time_fails_no_link(testbed, monkeypatch):
-    monkeypatch.setattr(ovs_driver, "OUTAGE_DELAY_S", 0.2)
-    monkeypatch.setattr(ovs_driver, "OUTAGE_STEP_COUNT", 1)
-    listener = Mock()
-    task = asyncio.create_task(testbed.drivers[0].run(listener))
     monkeypatch.setattr(ovs_driver, "READ_TIMEOUT_S", 1000.0)
-    while listener.receive_counters.call_count < 2:
-        time.sleep(0.31)  # Each iteration of the event loop takes that long.
-        await asyncio.sleep(0)
-    task.cancel()
+    async with run_driver(testbed) as listener:
+        poll_count = listener.receive_counters.call_count
+        monkeypatch.setattr(ovs_driver, "OUTAGE_DELAY_S", 0.05)
+        monkeypatch.setattr(ovs_driver, "OUTAGE_STEP_COUNT", 1)
+        while listener.receive_counters.call_count < poll_count + 2:
+            time.sleep(0.4)  # Each iteration of the event loop takes that long.
+            await asyncio.sleep(0)
     assert not any(each.args[0] for each in listener.set_failed_links.call_args_list)
 
 
