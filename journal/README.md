@@ -210,6 +210,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [An audit of local recovery](audit-of-local-recovery.md)
 - [An audit of 0.6](audit-of-0-6.md)
 - [Fault schedules after the redesign of recovery](schedules-after-local-recovery.md)
+- [A second reading of the checks of 0.7](second-reading-of-0-7-checks.md)
 - [A second reading of the checks of 0.6](second-reading-of-the-0-6-checks.md)
 - [An independent audit of the promises](promise-audit.md)
 - [An audit of dynamic shares, classes and replicated commands](audit-of-dynamic-shares.md)
