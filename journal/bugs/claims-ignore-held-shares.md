@@ -18,6 +18,13 @@ The case passed whenever the solution happened to put some flow on that third de
 | Subtract held loans too | A lender can recall those, and would lose traffic that its provisioned shares carry |
 | Let a slice reroute around the arcs on which it was denied | It acts only a reading later, so the drain would still lose what it had not predicted |
 
+**The same kind.** We ran the case's network with 20 random matrices at up to 1.6 times the load, and compared what the granted shares can carry with the optimum, 20 to 120 s after the last fault.
+Without faults, after link failures and heals in quick succession, and after restarts, the mean gap was under 0.05%, and no run had over 2.5%. With one router's readings lost for good it was 0.8%, and 6 and 10% in two runs.
+Such a slice retains everything, but its bid did not say so. It now does, and the others route around its shares: 185 instead of 144 Gbps in `test_a_slice_borrows_a_detour_that_is_not_retained_by_one_without_readings`.
+The two runs hardly changed, presumably because they need that slice's own shares.
+
+A slice whose loans were denied, or a faulty relay's claims, can still deny another slice an arc without causing a detour. That slice then has at least what static shares carry.
+
 **Cost.** While a slice is frozen, each relay solves twice per job, and a freeze, an unfreeze or a change of the held fraction causes a solve.
 
 **Test.** `test_a_slice_borrows_a_detour_that_is_not_held_for_a_frozen_slice`: 145 of 185 Gbps before.

@@ -549,3 +549,18 @@ def test_a_slice_borrows_a_detour_that_is_not_held_for_a_frozen_slice():
     router = cluster.routers[1]
     router.run_step(partial(router.core.receive_intent, build_write(IntentKind.FREEZE, 1)))
     assert measure_admitted_gbps(cluster, rates, 36, 60) > 0.995 * 185
+
+
+def test_a_slice_borrows_a_detour_that_is_not_retained_by_one_without_readings():
+    """As above, but slice 1 lends nothing because its router 4 has no readings."""
+
+    def read_site(site, index):
+        return read_intact(site, index) * (np.nan if site == 4 else 1)
+
+    links = [(0, 3, 100, 5), (0, 1, 400, 5), (1, 3, 100, 5), (0, 2, 400, 9), (2, 3, 100, 9)]
+    rates = {FIRST_PAIR: [40] * 6 + [165], SECOND_PAIR: [10], (2, 3): [10]}
+    history = {SECOND_PAIR: 80, (2, 3): 80}
+    cluster = start_cluster(rates, [*links, (1, 4, 100, 5)], (0, 1, 2, 2, 1), history)
+    readings = cluster.share_network.readings
+    read_intact, readings.read_site = readings.read_site, read_site
+    assert measure_admitted_gbps(cluster, rates, 66, 90) > 0.995 * 185

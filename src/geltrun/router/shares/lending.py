@@ -78,6 +78,7 @@ class SliceLending:
         self._heard_at_s = np.full(network.slice_count, -math.inf)
         self._participants = np.zeros((2, network.slice_count), bool)  # pooled; with rates
         self._is_withdrawn = np.zeros(network.slice_count, bool)
+        self._lacks_readings = np.zeros(network.slice_count, bool)  # of a member, for a lease
         self._requested_at_s = 0.0
         self._digests = [0] * network.slice_count  # as in each slice's ``SliceClaims``
         self._announced = self._list_requests()  # when the owners last got the bids
@@ -164,9 +165,9 @@ class SliceLending:
         self._is_send_due |= has_started
         self._digests[slice_index] = claims.links_digest
         if claims.bid_root.size:
-            self._is_withdrawn[slice_index] = np.array_equal(
-                claims.bid_root, self._build_null_bid()
-            )
+            retains_all = (claims.bid_root[-1] == 1).all()
+            self._is_withdrawn[slice_index] = retains_all and not claims.bid_root[:-1].any()
+            self._lacks_readings[slice_index] = retains_all and claims.links_digest
         if not claims.bid_root.size or (
             previous
             and previous.links_digest == claims.links_digest
@@ -220,6 +221,9 @@ class SliceLending:
             self._withdraw_at_s = min(self._withdraw_at_s, now_s + timing.lease_s)
         if now_s >= self._withdraw_at_s and not self._is_withdrawn[config.slice_index]:
             self._is_withdrawn[config.slice_index] = self._is_send_due = True
+        lacks_readings = now_s >= self._find_reading_timeout()
+        self._is_send_due |= bool(lacks_readings != self._lacks_readings[config.slice_index])
+        self._lacks_readings[config.slice_index] = lacks_readings
         slices = np.arange(len(self._heard_at_s))
         is_lender = np.isin(slices, list(lenders))
         is_heard = is_lender & (self._heard_at_s > now_s - timing.lease_s)
@@ -244,7 +248,7 @@ class SliceLending:
             config.router,
             now_s,
             self._rate_root,
-            self._build_null_bid() if is_withdrawn else self._bids.root,
+            self._build_sent_bid(),
             self._requested_at_s,
             float(self._held_fraction[config.slice_index]),
             0 if is_withdrawn else self._digests[config.slice_index],
@@ -301,19 +305,34 @@ class SliceLending:
 
         Without the rates of a reachable member, or with a stalled solver, it lends nothing.
         """
-        routers, timing = self._find_reachable_members(), self._timing
-        has_rates = self._member_rates.keys() >= set(routers)
-        end_s = min(self._read_at_s[routers].min() + timing.lease_s, self._withdraw_at_s)
+        has_rates = self._member_rates.keys() >= set(self._find_reachable_members())
+        end_s = min(self._find_reading_timeout(), self._withdraw_at_s)
         if self._bids.root.size and has_rates and now_s < end_s:
             return _square(self._bids.root[-1])
-        is_new = now_s < self._started_at_s + timing.renewal_interval_s
+        is_new = now_s < self._started_at_s + self._timing.renewal_interval_s
         return np.where((granted_share > 0) & is_new, granted_share, 1.0)
 
-    def _build_null_bid(self) -> FloatArray:
-        """Return a ``bid_root`` that claims nothing, and retains everything."""
-        root = np.zeros((self._class_count + 1, self._claim.shape[-1]), np.float16)
-        root[-1] = 1.0
-        return root
+    def _find_reading_timeout(self) -> float:
+        return float(self._read_at_s[self._find_reachable_members()].min() + self._timing.lease_s)
+
+    def _build_sent_bid(self) -> FloatArray:
+        """A slice that lends nothing retains 1 of each arc. A withdrawn bid also has no claims."""
+        index, root = self._config.slice_index, self._bids.root
+        if self._is_withdrawn[index]:
+            root = np.zeros((self._class_count + 1, self._claim.shape[-1]), np.float16)
+        elif not (root.size and self._lacks_readings[index]):
+            return root
+        return np.vstack([root[:-1], np.ones_like(root[-1])])
+
+    def _compute_held_shares(self) -> FloatArray | None:
+        """Return ``share[slice, arc]`` that the others cannot borrow although it may be idle."""
+        share = read_frozen_shares(self._link_reports.database, self._config)
+        if share is not None:
+            share *= np.minimum(self.get_held_fractions(), 1.0)[:, None]
+        if not (is_retained := self._lacks_readings & self._participants[1]).any():
+            return share
+        retained_share = self._config.min_share * is_retained[:, None]
+        return np.asarray(np.maximum(retained_share, 0.0 if share is None else share))
 
     def _list_requests(self) -> list[tuple[int, float]]:
         """Return each slice's ``links_digest`` and ``requested_at_s``."""
@@ -424,8 +443,7 @@ class SliceLending:
             rate_gbps *= has_rates[config.network.router_slice, None]
         self._job_gbps = rate_gbps
         constraints = config.network.build_path_constraints(view.link_state)
-        if (held_share := read_frozen_shares(self._link_reports.database, config)) is not None:
-            held_share *= np.minimum(self.get_held_fractions(), 1.0)[:, None]
+        held_share = self._compute_held_shares()
         traffic = NetworkTraffic(rate_gbps, view.active_gbps, constraints, is_pooled, held_share)
         granted_share = np.where(granted_share > 0, granted_share, config.own_share)
         is_requested = bool(self._requested_digests) or self._bids.is_outdated

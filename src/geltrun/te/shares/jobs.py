@@ -24,7 +24,8 @@ class NetworkTraffic(NamedTuple):
     capacity_gbps: FloatArray  # [arc]
     constraints: PathConstraints
     is_pooled: BoolArray  # [slice]
-    held_share: FloatArray | None = None  # [slice, arc], which the owners hold for frozen slices
+    # [slice, arc], which the owners hold for a frozen slice, or for one that lacks readings.
+    held_share: FloatArray | None = None
 
     def scale_capacity(self, ceiling: FloatArray) -> "NetworkTraffic":
         return self._replace(capacity_gbps=ceiling * self.capacity_gbps)
