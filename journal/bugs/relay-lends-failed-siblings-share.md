@@ -10,6 +10,8 @@ The same applies to a drain, an undrain and a return. A rise in the readings sti
 The first version also lowered a drained router's rates at once. Its traffic stays for a second, so it lost its loans too early: 0.24 Gb in `test_rollout_for_a_drain_loses_nothing_at_half_load`.
 A router now keeps its old part for 1 s, or for 3 s when a sibling returns. A second reader, a model, noted that a router which stops together with a neighbour keeps a link that nobody reports. So unreachable routers are out of service.
 
+A model that read the change saw that the return of an idle sibling halved the busy router's rates, although no traffic moved. A router now returns with the part that it had when it left. If the relay does not know that, it lowers no reading.
+
 If the failed router was the relay, its successor lacks its rates, and has not seen the change. It infers the failure from a missing cut, and assumes that the predecessor had as much traffic as its siblings.
 
 | Option | Why not |

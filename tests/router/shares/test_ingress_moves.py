@@ -7,7 +7,7 @@ import pytest
 
 from geltrun.model.classes import TrafficClass
 from geltrun.model.intent import IntentKind
-from geltrun.model.shares import ShareMode, decode_granted_share
+from geltrun.model.shares import ShareMode, SliceClaims, decode_granted_share
 from tests.simulated_sites import SimulatedSites, build_scenario
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
@@ -68,3 +68,24 @@ def test_a_router_that_fails_with_a_neighbour_is_out_of_service():
     cluster.run_seconds(6)
     units = cluster.routers[A1].core.shares.granted_units
     assert decode_granted_share(units, 12)[6] > 0.79
+
+
+def test_the_return_of_an_idle_sibling_lowers_no_rate_of_the_other():
+    """All traffic of site a enters at a1, whichever routers are in service."""
+
+    def record_rates(_, message):
+        if isinstance(message, SliceClaims) and message.sender in (A1, A2):
+            rates_gbps.append((message.rate_root[:, A1].astype(float) ** 2).sum())
+        return (0.0,)
+
+    rates_gbps = []
+    cluster = start_sites()
+    readings = cluster.share_network.readings
+    readings.compute_fraction = lambda router, *_: float(router != A2)
+    cluster.run_seconds(30)
+    cluster.stop_router(A2)
+    cluster.run_seconds(30)
+    cluster.environment.draw_share_delays = record_rates
+    cluster.start_router(A2)
+    cluster.run_seconds(20)
+    assert min(rates_gbps) > 72

@@ -9,10 +9,13 @@ import math
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.ingress import MAX_MOVE_DURATION_S, MOVE_DELAY_S, compute_offered_fractions
+from geltrun.model.packing import EPSILON_GBPS
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig, sort_relay_candidates
+
+_MIN_RELATIVE_RATE = 1e-6  # so that the parts of a site's routers have a positive sum
 
 
 class IngressMoves:
@@ -32,6 +35,8 @@ class IngressMoves:
         self._moved_at_s, self._end_s = np.full((2, len(self._routers)), -math.inf)
         self._weight = np.ones(len(self._routers))
         self._moved_gbps: FloatArray | None = None
+        # Of its site's busiest router, when it left. A router returns with as much traffic.
+        self._relative_rate = np.full(len(self._routers), np.nan)
 
     def set_view(self, view: NetworkView) -> bool:
         """Return whether any traffic moves."""
@@ -47,20 +52,7 @@ class IngressMoves:
             self._moved_gbps = np.zeros_like(read_gbps)
         rate_gbps = self._apply_moves(self._moved_gbps, read_gbps, self._weight, now_s)
         for site in np.unique(self._site[self._fraction != self._next_fraction]):
-            rows = np.flatnonzero(self._site == site)
-            old, new = self._fraction[rows], self._next_fraction[rows]
-            if not len(read_rows := rows[(old > 0) & is_read[rows]]):
-                continue
-            part_gbps = rate_gbps[:, read_rows].mean(axis=1)
-            # A sibling with more than a router that leaves has already taken some of its traffic.
-            if len(left_rows := read_rows[self._next_fraction[read_rows] == 0]):
-                part_gbps = np.minimum(part_gbps, rate_gbps[:, left_rows].mean(axis=1))
-            self._moved_gbps[:, rows] = part_gbps[:, None] * new[:, None] / old.max()
-            # During an earlier move, it is unknown which part of the traffic a reading has.
-            is_settled = self._end_s[rows] <= now_s
-            self._weight[rows] = np.where(is_settled, new / np.maximum(old, new.max()), new > 0)
-            delay_s = MAX_MOVE_DURATION_S if new[old == 0].any() else MOVE_DELAY_S
-            self._moved_at_s[rows], self._end_s[rows] = now_s + delay_s, now_s + self._duration_s
+            self._start_move(np.flatnonzero(self._site == site), rate_gbps, is_read, now_s)
         self._fraction = self._next_fraction
         weight = np.where(now_s < self._moved_at_s, 1.0, self._weight)
         return self._apply_moves(self._moved_gbps, read_gbps, weight, now_s)
@@ -70,6 +62,34 @@ class IngressMoves:
         is_pending = (self._moved_at_s > now_s) & (self._weight < 1)
         is_pending &= view.is_reachable[self._routers]
         return float(self._moved_at_s[is_pending].min(initial=math.inf))
+
+    def _start_move(
+        self, rows: IntArray, rate_gbps: FloatArray, is_read: BoolArray, now_s: float
+    ) -> None:
+        """``rows`` are the routers of one site."""
+        assert self._moved_gbps is not None
+        old, new = self._fraction[rows], self._next_fraction[rows]
+        if not len(read_rows := rows[(old > 0) & is_read[rows]]):
+            return
+        part_gbps = rate_gbps[:, read_rows].mean(axis=1)
+        is_leaving, is_entering = self._next_fraction[read_rows] == 0, (old == 0) & (new > 0)
+        self._relative_rate[rows[(old > 0) & (new == 0)]] = np.nan
+        if is_leaving.any():
+            # A sibling with more than a router that leaves has already taken some of its traffic.
+            part_gbps = np.minimum(part_gbps, rate_gbps[:, read_rows[is_leaving]].mean(axis=1))
+            total_gbps = rate_gbps[:, read_rows].sum(axis=(0, 2))
+            relative_rate = total_gbps / (total_gbps.max() + EPSILON_GBPS)
+            self._relative_rate[read_rows[is_leaving]] = relative_rate[is_leaving]
+        relative_rate = np.where(is_entering, self._relative_rate[rows], 1.0)
+        new = new * np.nan_to_num(relative_rate, nan=1.0).clip(min=_MIN_RELATIVE_RATE)
+        new /= new.sum()
+        self._moved_gbps[:, rows] = part_gbps[:, None] * new[:, None] / old.max()
+        # A reading counts fully unless it is known how much of it moves.
+        is_known = (self._end_s[rows] <= now_s) & ~np.isnan(relative_rate).any()
+        weight = np.where(old > 0, new / old.max(), 1.0).clip(max=1.0)
+        self._weight[rows] = np.where(is_known, weight, new > 0)
+        delay_s = MAX_MOVE_DURATION_S if is_entering.any() else MOVE_DELAY_S
+        self._moved_at_s[rows], self._end_s[rows] = now_s + delay_s, now_s + self._duration_s
 
     def _apply_moves(
         self, moved_gbps: FloatArray, read_gbps: FloatArray, weight: FloatArray, now_s: float
