@@ -1,11 +1,13 @@
 """The rates that an agent derives from a device that caches its counters."""
 
+from dataclasses import replace
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
+from geltrun.model.device import build_idle_measurements
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import BYTES_PER_GIGABIT
 from geltrun.router.cached_counters import CachedCounterMeter
@@ -119,3 +121,29 @@ def test_uneven_polls_never_count_two_refreshes_as_one(seed):
     times_s = np.random.default_rng(seed).choice([0.1, 0.4], 2000, p=[0.7, 0.3]).cumsum()
     rate_gbps = list_metered_rates((each, each // 2 * 2) for each in times_s.tolist())
     assert np.allclose(rate_gbps, RATE_GBPS, rtol=0.3)
+
+
+def list_reported_rates(byte_counts, declared_period_s):
+    """Return the ``offered_gbps`` that an agent reports after each poll, which takes 0.1 s."""
+    config, rates_gbps = DEPLOYMENT.build_router_config(0), []
+    context = SimpleNamespace(settings=ClusterSettings(gnmi_cache_s=declared_period_s))
+    driver = Mock(context=context, config=config, report_timeout_s=Driver.report_timeout_s)
+    adapter = DriverAdapter(driver, Mock(), Mock(), Mock())
+    for index, byte_count in enumerate(map(np.uint64, byte_counts)):
+        idle = build_idle_measurements(config)
+        driver.get_measurements.return_value = replace(idle, offered_byte_count=byte_count)
+        adapter.receive_counters(byte_count, index / 10)
+        rates_gbps.append(adapter.get_measurements(config, index / 10).offered_gbps)
+    return np.array(rates_gbps)
+
+
+@pytest.mark.parametrize("first_count", [0, 10**6])
+def test_one_packet_leaves_the_rates_of_an_idle_device_known(first_count):
+    byte_counts = ([0, 0, 0, first_count + 1500 * (index > 20)] for index in range(60))
+    assert (list_reported_rates(byte_counts, 0.0)[10:] == 0).all()
+
+
+def test_the_first_refresh_of_a_declared_cache_makes_its_rates_unknown():
+    rate_gbps = list_reported_rates(([0, 0, 0, 10**9 * (index > 20)] for index in range(60)), 30.0)
+    assert (rate_gbps[:20] == 0).all()
+    assert np.isnan(rate_gbps[21:]).all()

@@ -51,6 +51,7 @@ class DriverAdapter:
         self._cached_meter = CachedCounterMeter(driver.context.settings.gnmi_cache_s)
         self._has_reading = False
         self._has_rates = False  # ``_offered_gbps`` is a measurement
+        self._has_zero_counters = False  # at the last report
         self._offered_gbps: FloatArray = np.zeros(driver.config.network.topology.site_count)
         self._failed_links: Collection[int] | None = None
 
@@ -79,7 +80,7 @@ class DriverAdapter:
 
     def receive_counters(self, offered_byte_count: IntArray, counted_at_s: float) -> None:
         self._record_report(meters_rates=False)
-        self._has_rates |= not offered_byte_count.any()
+        self._has_zero_counters = not offered_byte_count.any()
         counters = offered_byte_count, counted_at_s
         cached_gbps = self._cached_meter.measure_rates(*counters)
         if (reading_gbps := self._meter.measure_rates(*counters)) is not None:
@@ -91,10 +92,13 @@ class DriverAdapter:
             self._has_reading = True
             self.receive_reading(rate_gbps)
         self.receive_short_reading(TrafficReading(counted_at_s, rate_gbps))
-        is_comparable = self._offered_gbps.shape == rate_gbps.shape
-        last_gbps = self._offered_gbps if is_comparable else 0.0
+        is_comparable = self._offered_gbps.ndim == rate_gbps.ndim
+        last_gbps = (
+            resize_with_zeros(self._offered_gbps, rate_gbps.shape[-1]) if is_comparable else 0
+        )
         self._offered_gbps = np.where(np.isnan(rate_gbps), last_gbps, rate_gbps)
-        self._has_rates = bool(self._offered_gbps.any() or not np.isnan(rate_gbps).all())
+        # The first refresh of an undeclared cache cannot be told from one packet on an idle device.
+        self._has_rates = self._has_reading or not self._driver.context.settings.gnmi_cache_s
         if self._failed_links is not None:
             self._listener.set_conditions(self._offered_gbps, self._failed_links)
 
@@ -113,7 +117,7 @@ class DriverAdapter:
         measurements = _match_classes(measurements)
         has_same_classes = self._offered_gbps.ndim == measurements.offered_byte_count.ndim
         if not measurements.offered_gbps.any():
-            if not self._has_rates:
+            if not (self._has_rates or self._has_zero_counters):
                 measurements = replace(
                     measurements, offered_gbps=np.nan * measurements.offered_gbps
                 )
