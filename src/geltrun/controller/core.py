@@ -94,7 +94,6 @@ class Controller:
         self._result_expires_at_s = -math.inf
         self._unwritable_routers: set[int] = set()
         self._idle_routers: set[int] = set()  # by their last status: empty, or on an idle plan
-        self._started_routers: set[int] = set()  # since the last job
         self._status_deadline_s = now_s + FIRST_STATUS_TIMEOUT_S
         self._awaited_routers: set[int] = set()
         self._excluded_routers: frozenset[int] = frozenset()  # from the next job
@@ -230,8 +229,6 @@ class Controller:
         # A successor's generation would start a campaign, and an earlier start's may be forgotten.
         if session.status and session.status.boot_nonce == status.boot_nonce:
             self._election.record_generation(status)
-        elif session.status or status.kind is ForwardingKind.EMPTY:
-            self._started_routers.add(status.router)
         if self.is_standby or (session.status and status.election_id > self._election.election_id):
             self._election.inspect_status(status, now_s)
         elif session.inspect_status(status, now_s):
@@ -251,7 +248,6 @@ class Controller:
         rollout = None if self._restoration.is_restored else self._rollout
         job = self._scheduler.start_job(self._compute_available_share, now_s, rollout)
         if job:
-            self._started_routers.clear()
             self._log_estimate(job.estimate, now_s)
             if self._election.end_revocation_delay():  # The job counts on the revocation.
                 self._timer_at_s = now_s
@@ -490,8 +486,8 @@ class Controller:
         if now_s < self._scheduler.get_start_time(now_s):
             return
         routers: set[int] = set()
-        if waiting_routers := self._idle_routers | self._started_routers:
-            is_waiting = self._estimator.select_underloaded_routers(waiting_routers)
+        if self._idle_routers:
+            is_waiting = self._estimator.select_underloaded_routers(self._idle_routers)
             routers.update(np.flatnonzero(is_waiting).tolist())
         if not self._has_result:
             age_s = RECENT_READ_COUNT * MIN_READ_INTERVAL_S * self._settings.reaction_scale
