@@ -47,10 +47,25 @@ Each part by itself:
 
 On processes the case loses 68 Gbit in 6.3 s, none of them `interactive`. Before that last part it lost 77 in 24.6 s. Each is one run.
 
-## A wrong assumption
+## On a mesh
+
+`benchmarks.router_maintenance --preset demo --routers 32 --load 0.8 --count 6`, simulated, one run each. Mean seconds of the router's traffic, without the handover and with it:
+
+| Seed | Drain and undrain | Unplanned loss and return |
+| --- | --- | --- |
+| 7 | 0.43, 0.35 | 0.51, 0.49 |
+| 8 | 0.14, 0.12 | 0.57, 0.61 |
+| 9 | 1.15, 0.94 | 1.17, 1.12 |
+
+The gain is small there, and seed 8's unplanned losses are worse. We did not trace the remaining loss of these drains.
+
+## Wrong assumptions
 
 The first version divided the site's total evenly for the present traffic too. A tester's drivers had 80 Gbps at one router and none at the other, and the idle one's drain cut its sibling to 55 for 3 s.
 Each router now keeps its estimated traffic, and takes an equal part of only the absent ones' (`test_the_drain_of_a_router_with_little_traffic_throttles_no_sibling`).
+
+A division also stayed 2 s longer if the returning router could carry its traffic on backup paths. But it uses those only after its first reading, and seed 8's undrains lost 0.15 s in place of 0.07.
+Its planned weights must now fit (`test_a_returning_router_gets_its_planned_allowance_although_its_backup_path_has_room`).
 
 ## Costs
 

@@ -18,17 +18,21 @@ LINKS = [("a1", "a2", 400), ("a1", "hub", 400), ("a2", "hub", 400), ("hub", "d",
 SAMPLE_INTERVAL_S = 0.01
 
 
-def start_cluster(interactive_gbps, default_gbps, share_mode=ShareMode.STATIC):
+def start_cluster(
+    interactive_gbps, default_gbps, share_mode=ShareMode.STATIC, links=LINKS, **options
+):
     classes = np.int8([TrafficClass.INTERACTIVE, TrafficClass.DEFAULT])
     rate_gbps = np.tile([1.0 * interactive_gbps, default_gbps], (10, 1))
     traffic = TrafficSeries(np.int32([0, 0]), np.int32([1, 1]), rate_gbps, 0.0, CYCLE_S, classes)
-    scenario = build_scenario(LINKS, {("a", "d"): 1})
-    cluster = SimulatedSites(replace(scenario, traffic=traffic, history=traffic), share_mode)
+    scenario = build_scenario(links, {("a", "d"): 1})
+    cluster = SimulatedSites(
+        replace(scenario, traffic=traffic, history=traffic), share_mode, **options
+    )
     cluster.environment.draw_message_delays = lambda *_: (0.02,)
     return cluster
 
 
-def measure_loss(cluster, duration_s=6.0):
+def measure_loss(cluster, duration_s=6.0, max_limit_gbps=100):
     """Return the gigabits that each class loses, and check the limits against the link."""
     gigabits = np.zeros(len(TrafficClass))
     for _ in range(round(duration_s / SAMPLE_INTERVAL_S)):
@@ -40,7 +44,7 @@ def measure_loss(cluster, duration_s=6.0):
             loss_gbps = (offered_gbps - policies.rate_limit_gbps).clip(min=0.0)
             np.add.at(gigabits, policies.policy_class, SAMPLE_INTERVAL_S * loss_gbps)
             limit_gbps += policies.rate_limit_gbps[policies.endpoint == 1].sum()
-        assert limit_gbps <= 100
+        assert limit_gbps <= max_limit_gbps
     return gigabits
 
 
@@ -124,3 +128,13 @@ def test_the_drain_of_a_router_with_little_traffic_throttles_no_sibling(fraction
     cluster.run_seconds(CYCLE_S)
     set_drain(cluster, True)
     assert measure_loss(cluster).sum() < 1
+
+
+def test_a_returning_router_gets_its_planned_allowance_although_its_backup_path_has_room():
+    """It moves traffic to that path only once it has metered. For its sibling it is too long."""
+    detour = [("a1", "x", 100), ("x", "y", 100), ("y", "z", 100), ("z", "d", 100)]
+    cluster = start_cluster(0, 80, links=LINKS[1:] + detour, max_segment_depth=4)
+    set_drain(cluster, True)
+    cluster.run_seconds(20)
+    set_drain(cluster, False)
+    assert measure_loss(cluster, max_limit_gbps=200).sum() < 8

@@ -136,7 +136,19 @@ class Handover:
         )
         if (planned_loss - loss).max() <= MIN_LOSS:
             return _Division({})
-        return _Division(routings, bool(loss[1].max() <= MIN_LOSS))
+        # A returning router has no reading yet, and so uses only its planned weights.
+        fits_weights = all(
+            _fits_weights(routings[router], matrices_gbps[1, router], capacity_gbps)
+            for router in move.future_routers - move.present_routers
+        )
+        return _Division(routings, fits_weights and bool(loss[1].max() <= MIN_LOSS))
+
+
+def _fits_weights(routing: Routing, rate_gbps: FloatArray, capacity_gbps: FloatArray) -> bool:
+    policies, arc_count = routing.policies, len(capacity_gbps)
+    load_gbps = compute_load(policies, policies.select_rates(rate_gbps), arc_count)
+    excess_gbps = load_gbps - routing.allowance.to_dense(arc_count) * capacity_gbps
+    return bool(excess_gbps.max() <= MIN_LOSS * rate_gbps.sum())
 
 
 def _divide_allowances(
