@@ -81,3 +81,17 @@ that they did not predict, 17 of them drains. One router drain was not in force.
 | `unfreeze` and `migrate finish` lose 1 to 2 points | 1013, 374 | Not known |
 
 Five more guarded commands exceed their prediction with four or any number of paths, and were not analysed further: by 1.0 to 1.3 points in seeds 968, 1076, 1193 and 1577, and by 0.2% of the interactive traffic in 1820.
+
+## Why one path per policy causes harmless refusals
+
+On c690c1a8 we ran one seed of each of the 24 networks with one path per policy among seeds 0 to 499, and repeated each prediction without the limit. Seven sequences had a harmless refusal.
+
+| Seeds | Predicted loss with the limit; without it | Cause |
+| --- | --- | --- |
+| 112, 227, 267, 432, and 406 from the tests | 1.1 to 7.5%; none | `limit_weighted_paths` keeps the heaviest path of each split flow, and never moves a policy to a path with more room. The guard rounds once, from its own solution, and the controllers' roundings lost nothing |
+| 382 | 3.5%; 0.5% | The same |
+| 407, 487 | Equal in 407 | Another one: a freeze that is predicted to lose 0.2% of the `interactive` traffic, and a site that counts as cut off beside faults |
+
+0.6.0's guard ignored the limit, which explains its lower count. The rise from 43 to 50 was not traced.
+
+**Not fixed.** The guard and the planner share that function, so a better rounding there would help both. But a more optimistic guard can also accept more losses, and there was no time to count both kinds again.
