@@ -57,4 +57,5 @@ A test that ignored the declarations found no violation: a returning controller 
 - A controller that fences the routers after the failure, and stops before it has sent plans. A slice in which a reachable router is on its safe plan, or over half of the routers are unreachable.
 - **A slow device.** It delays an heir's withdrawal. A router that has been cut off for 2 s ignores the claim, and could get a larger plan and return before that device has caught up. After a revocation the heal waits for the heir's echo,
   so this needs a plan without one, which can only add what no router was granted. This is by reading; no schedule has shown it.
+- **Two heirs whose devices take 3 s.** A model that tested it saw one inherit nothing, and the other start and stop every 3 s, without an overload. `CONFIRMATION_TIMEOUT_S` is probably shorter than their delays.
 - The guard's predictions do not count on this inheritance.

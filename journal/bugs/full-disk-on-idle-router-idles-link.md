@@ -17,14 +17,16 @@ The same ends the lack of plans under a new leader beside a majority of full dis
 | **`fallocate` for the log, and free pages in the database** | 60 of 60 saves of 50 to 190 kB succeeded on ext4 and on tmpfs, which were filled again before each |
 | A smaller allowance in memory, with the write marker deleted | Not built. A restart without a controller would then stop a router that today keeps its traffic |
 
-**Cost.** One `fallocate` per write, and one more transaction and checkpoint at the first write and whenever the record has doubled. No format has changed.
+**A hole in the first fix.** A clean close deletes the log, and with it the reserved space: 0 of 20 saves then succeeded. We assumed that a killed router keeps its log, but a model that tested the fix found that every start opens and closes the store once.
+The log now gets a second name before a close, and the next opening clears its header and uses it again. 20 of 20 saves succeed.
+
+**Cost.** One `fsync` per opening. One `fallocate` per write, and one more transaction and checkpoint at the first write and whenever the record has doubled. No format has changed.
 
 **Still open.**
 
-- A clean close deletes the log. If the disk fills again before the next write, all writes fail as before: 0 of 20 in the same test. A killed router keeps its log.
 - A store that is lost while the disk is full has no space either. A copy-on-write file system needs new blocks for each write. XFS may refuse the new marker file; this machine has no `mkfs.xfs`, so that is not tested.
 - A read-only or stalled disk, and a router that its controller cannot reach, still cost 42% in this example. The controller can stop at any time. That router must then fall back when its lease ends, the others keep their later plans for three cycles, and no link may be overloaded.
   That is not inherent: the router could limit itself by a flooded record, which outlasts its restart. But the controller would have to rely on that record, and on a proof that it has reached every neighbour.
 
 **Test.** The case of this name, and `tests/storage/test_reserved_space.py`. `test_an_idle_router_that_cannot_write_leaves_its_link_to_the_others` is an expected failure.
-Four cases that filled a disk to fail a router's writes now also make its directory immutable, and two unit tests save a record that exceeds the reserved space.
+Four cases that filled a disk to fail a router's writes now also make its directory immutable, two unit tests save a record that exceeds the reserved space, and one that damages the end of the log starts with a new log.

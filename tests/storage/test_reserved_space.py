@@ -1,9 +1,13 @@
 """A store on a real file system that another file keeps full."""
 
+import shutil
 import subprocess
 import sys
+from contextlib import closing
 
 import pytest
+
+from geltrun.storage.store import SqliteStore
 
 MOUNT_COMMAND = 'mount -t tmpfs -o size=8m tmpfs "$0" && exec "$@"'
 SCRIPT = """
@@ -15,9 +19,14 @@ store = SqliteStore(directory / "store")
 store.save(bytes(record_size))
 with (directory / "filler").open("ab", buffering=0) as filler:
     for index in range(1, 40):
+        if is_reopened := index % 13 == 0:
+            store.close()
         with contextlib.suppress(OSError):
             while True:
                 filler.write(bytes(2**16))
+        if is_reopened:
+            store = SqliteStore(directory / "store")
+            assert store.load() == record
         record = bytes([index]) * int(record_size * (1 + index % 4 / 4))
         store.save(record)
 store.close()
@@ -33,3 +42,15 @@ def test_a_store_saves_growing_records_on_a_full_disk(tmp_path, record_size):
     command = *prefix, sys.executable, "-c", SCRIPT, tmp_path, str(record_size)
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize("write_count", range(3))
+def test_a_reused_log_restores_no_earlier_record_after_a_crash(tmp_path, write_count):
+    path, record = tmp_path / "data/store", b""
+    for count in 6, write_count:
+        with closing(SqliteStore(path)) as store:
+            for index in range(count):
+                store.save(record := bytes([count, index]) * 3000)
+            shutil.copytree(path.parent, tmp_path / f"crash-{count}")
+    with closing(SqliteStore(tmp_path / f"crash-{write_count}/store")) as store:
+        assert store.load() == record

@@ -54,6 +54,7 @@ def test_corrupt_store_is_renamed_and_counts_as_lost(path, damage_content):
 
 @pytest.mark.parametrize("intact_bytes", [0, -100])
 def test_damaged_write_ahead_log_does_not_restore_an_earlier_record(path, tmp_path, intact_bytes):
+    (tmp_path / "store-wal-spare").unlink(missing_ok=True)  # A reused log ends with unused bytes.
     with closing(SqliteStore(path)) as store:
         store.save(b"later plan")
         store.save(b"latest plan")

@@ -5,14 +5,17 @@ A copy-on-write file system needs new blocks for each write, so there this has n
 """
 
 import ctypes
+import os
 import shutil
 import sqlite3
+from contextlib import suppress
 from pathlib import Path
 
 MIN_RESERVED_BYTES = 128 * 2**10
 # Each file has room for this many times the record, and for twice that after it has been enlarged.
 GROWTH_FACTOR = 2
 
+_WAL_HEADER_BYTES = 32
 _FALLOC_FL_KEEP_SIZE = 1
 _fallocate = ctypes.CDLL(None).fallocate
 _fallocate.argtypes = ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64
@@ -38,3 +41,24 @@ def reserve_space(connection: sqlite3.Connection, wal_path: Path, record_size: i
 def restart_log(connection: sqlite3.Connection) -> None:
     """Make the next transaction overwrite the write-ahead log, instead of extending it."""
     connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchone()
+
+
+def retain_log(wal_path: Path) -> None:
+    """Call it before closing. SQLite then deletes the log, but a second name keeps its space."""
+    with suppress(OSError):
+        if wal_path.stat().st_blocks * 512 >= MIN_RESERVED_BYTES:
+            os.link(wal_path, f"{wal_path}-spare")
+
+
+def reuse_log(wal_path: Path) -> None:
+    """Call it before opening. SQLite ignores a log without a header, and draws new salts for it."""
+    spare_path = Path(f"{wal_path}-spare")
+    with suppress(OSError):
+        # The log itself, or a backup, may still be another name of the same file.
+        if wal_path.exists() or spare_path.stat().st_nlink > 1:
+            spare_path.unlink()
+            return
+        with spare_path.open("r+b", buffering=0) as file:
+            file.write(bytes(_WAL_HEADER_BYTES))
+            os.fsync(file.fileno())
+        spare_path.rename(wal_path)

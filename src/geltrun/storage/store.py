@@ -15,7 +15,7 @@ from geltrun.model.errors import InputError, RunError
 from geltrun.model.write_marker import WriteMarker
 from geltrun.storage.files import sync_path
 from geltrun.storage.marker_files import MarkerFile
-from geltrun.storage.reserved_space import reserve_space, restart_log
+from geltrun.storage.reserved_space import reserve_space, restart_log, retain_log, reuse_log
 from geltrun.storage.store_upgrade import delete_old_markers, upgrade_record
 
 # No checksum covers the format number. From format 3 on it is repeated in
@@ -133,6 +133,7 @@ class SqliteStore:
 
     def close(self) -> None:
         if self._connection:
+            retain_log(self._wal_path)
             self._connection.close()
         self._connection = None
 
@@ -256,6 +257,7 @@ class SqliteStore:
             file.seek(_WRITE_VERSION_OFFSET)
             if file.read(1) > b"\x02":
                 raise _CorruptionError("its header has an unknown write version")
+        reuse_log(self._wal_path)
         # This VFS keeps the WAL index in memory, which a full disk would have no space for.
         connection = self._connect_database("vfs=unix-excl")
         is_new = not self._load_tables(connection)
