@@ -1,6 +1,6 @@
 # A second reading of the checks of 0.7.0
 
-A model that wrote none of the changes read every changed or deleted line since 76a24948 (0.6.0), up to c03bee59, in `tests/`, `checking/`, `lab/verification/`,
+A model that wrote none of the changes read every changed or deleted line since 76a24948 (0.6.0), up to 7618ed1a, in `tests/`, `checking/`, `lab/verification/`,
 `experiments/promises/` and `.ci/`. A script also compared the test names and the marks of each changed file. No passing test became an expected failure.
 It ran code only where a row says so. Test paths are relative to `tests/`.
 
@@ -56,6 +56,7 @@ A store now reserves its space, so a full disk no longer fails a running router'
 | `cases/core/checker/load.py` | Unchanged | **Looser**: its fault `fill` no longer fails a running router's writes, and `check.py` still excuses that router. Not changed, since it needs `xfs_io`, which this machine lacks. `experiments/promises` fails writes by `RLIMIT_FSIZE` |
 | The case `nodes-exit-on-full-xfs` | Unchanged | Not run since the store changed, for lack of `mkfs.xfs` |
 | `storage/test_store.py` | Two records are ten times as large | Same assertions. They must exceed the reserved space |
+| `storage/test_store.py`, a damaged log | It deletes the spare log first | **Looser**: every restarted router now has a reused log, which it no longer covered. **Added** a test of that, which passes |
 | The case `rolling-reboot-loses-interactive-traffic` | Stays open, as an inherent limit | Same limit. It would not notice a new loss of `interactive` traffic; only `controller/test_handover.py` does |
 | `experiments/promises/analysis.py` | An allowance may also change within one version beside an absent sibling without a controller | **Looser**, by design: heirs on plans do that |
 | `checking/inheritance.py` | Declarations have the deadline of claims | Stricter |
@@ -69,6 +70,7 @@ A store now reserves its space, so a full disk no longer fails a running router'
 | `storage/test_saved_shares_file.py` | The test of another boot is deleted | Right: the file is now in memory |
 | `lab/simulation/processes.py` | Saved shares never expired, unlike the real file | It hid the floor after a long restart. Its author has added the expiry |
 | `.ci/run` | Two cases share a pair of cores, unless they have dedicated ones | No limit changed. The cases have less CPU time |
+| `controller/test_handover.py`, `storage/test_reserved_space.py` | More parameters, with the same defaults; the store is also reopened | As strict, and stricter |
 | `checking/packet_run.py`, `packet_maintenance.py`, `sequences/`, `cases/run_cases.py` | More output, a new fault and a new check | Same verdicts |
 
 ## The known issues

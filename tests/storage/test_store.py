@@ -65,6 +65,17 @@ def test_damaged_write_ahead_log_does_not_restore_an_earlier_record(path, tmp_pa
     assert load_record(crashed_directory / "store") is None
 
 
+def test_damaged_last_write_in_a_reused_log_does_not_restore_an_earlier_record(path, tmp_path):
+    with closing(SqliteStore(path)) as store:
+        store.save(b"later plan")
+        store.save(b"latest plan")
+        crashed_directory = shutil.copytree(tmp_path, tmp_path / "crashed")
+    assert load_record(shutil.copytree(crashed_directory, tmp_path / "intact") / "store")
+    log_path = crashed_directory / "store-wal"
+    log_path.write_bytes(log_path.read_bytes().replace(b"latest plan", b"x" * 11))
+    assert load_record(crashed_directory / "store") is None
+
+
 @pytest.mark.parametrize("content", [b"", bytes(8), (1).to_bytes(8, "little")])
 def test_record_survives_the_loss_of_its_unsynced_write_count(path, content):
     path.with_name("store-count").write_bytes(content)
