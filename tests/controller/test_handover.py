@@ -138,3 +138,16 @@ def test_a_returning_router_gets_its_planned_allowance_although_its_backup_path_
     cluster.run_seconds(20)
     set_drain(cluster, False)
     assert measure_loss(cluster, max_limit_gbps=200).sum() < 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a controller ends a handover")
+def test_a_controller_that_stops_during_a_handover_leaves_the_planned_allowances():
+    cluster = start_cluster(0, 80)
+    set_drain(cluster, True)
+    cluster.run_seconds(20)
+    set_drain(cluster, False)
+    cluster.run_seconds(0.8)
+    cluster.stop_controllers()
+    cluster.run_seconds(20)
+    assert cluster.get_offered_rates(0).any()
+    assert cluster.compute_admitted_gbps() == pytest.approx(80)
