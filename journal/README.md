@@ -135,6 +135,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Random sequences of commands](command-sequences.md)
 - [Detecting that a switch has lost its program](switch-change-detection.md)
 - [Restarting agents without throttling their devices](saved-shares.md)
+- [A drill of switch faults, and the policers' burst](switch-drill.md)
 - [The order of commands](order-of-commands.md)
 - [The traffic that no router measures](missing-traffic.md)
 - [A router attracts traffic only with a plan for it](idle-plans.md)
