@@ -6,7 +6,7 @@
 
 | Find | Before | After |
 | --- | --- | --- |
-| A switch forwards its backlog after a pause of 1.7 s | 106.5% of a link | 100.4 to 101.2% |
+| A switch forwards its backlog after a pause of 1.7 s | 106.5% of a link | 100.4 to 101.5% |
 | [A hung switch attracts traffic](bugs/hung-switch-attracts-transit.md) | 7.6 s | 2.5 to 2.6 s |
 | [An empty switch reports no traffic](bugs/empty-switch-reports-no-traffic.md) | 150 Gbps of loss were missing from `status` | none |
 
@@ -18,7 +18,7 @@ The first two runs of seed 1 failed, with a load average of 20 to 40 on eight co
 - A switch is compared with the state that its router reports, whatever that is. The first version also demanded a plan and open links, which measures the controller.
 - A loss counts as reported if `lost_gbps` has it, or if `delivered_gbps` lacks it. For about a second after a router's return, only the latter is right.
 
-We also lengthened the pause between faults from 3 to 6 s.
+We also lengthened the pause between faults from 3 to 6 s, and gave every site some traffic to receive.
 
 ## The policers' burst
 
