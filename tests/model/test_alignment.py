@@ -37,6 +37,13 @@ EXPORT = build_export(
 )
 
 
+def test_circuit_keeps_the_id_that_was_deployed_as_a_float():
+    deployed = build_export("abc", ("ab", 10, "7.0"), ("bc", 30, "8.0"))
+    export = build_export("abc", ("bc", 30, "8"), ("ab", 10, "7"), ("ac", 10, "9"))
+    topology = Alignment.from_topologies(deployed, export).topology
+    assert (topology.circuit_ids, topology.retired_links) == ({0: "7.0", 1: "8.0", 2: "9"}, set())
+
+
 def test_circuits_keep_their_rows_and_directions():
     faults = Fault(FaultKind.LINK_DOWN, 1, 0), Fault(FaultKind.ROUTER_RESTART, 3, 0)
     aligned = align_scenario(DEPLOYED, build_scenario(EXPORT, faults))

@@ -48,6 +48,7 @@ class Alignment:
                 "deployed site cannot be removed, so list it in sites.csv even without links"
             )
         _check_routers(deployed, export)
+        export = _respell_circuit_ids(deployed, export)
         site_index = _match_names(deployed.site_names, export.site_names)
         router_index = _match_names(deployed.router_names, export.router_names)
         indexes = site_index, router_index, _match_links(deployed, export)
@@ -89,6 +90,19 @@ def _check_routers(deployed: Topology, export: Topology) -> None:
             raise InputError(
                 f"router {name!r} is at site {new_name!r}; expected {site_name!r}, as deployed"
             )
+
+
+def _respell_circuit_ids(deployed: Topology, export: Topology) -> Topology:
+    """``import`` reads "7.0" as "7", but a deployment can have the ID as pandas wrote it."""
+    absent_ids = deployed.circuit_links.keys() - export.circuit_links.keys()
+    circuit_ids = {
+        link: f"{name}.0"
+        for name, link in export.circuit_links.items()
+        if name.isdecimal() and f"{name}.0" in absent_ids and name not in deployed.circuit_links
+    }
+    if not circuit_ids:
+        return export
+    return replace(export, circuit_ids=(export.circuit_ids or {}) | circuit_ids)
 
 
 def _match_names(deployed_names: tuple[str, ...], names: tuple[str, ...]) -> IntArray:

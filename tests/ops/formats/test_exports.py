@@ -323,9 +323,12 @@ def test_a_circuit_id_is_unique_only_for_its_provider(import_links, header, ends
     assert import_links(text).circuit_ids == {0: "P1/1", 1: "P2/1", 2: "2"}
 
 
-def test_circuit_ids_that_pandas_wrote_as_floats_are_integers(import_links):
-    text = "cid,source,target,capacity_gbps\n1007.0,A,B,10\n,B,C,10\nx1.0,A,C,10"
-    assert import_links(text).circuit_ids == {0: "1007", 2: "x1.0"}
+@pytest.mark.parametrize(
+    ("other_id", "expected_ids"), [("8.0", ("7", "8")), ("7.1", ("7.0", "7.1"))]
+)
+def test_circuit_ids_that_pandas_wrote_as_floats_are_integers(import_links, other_id, expected_ids):
+    text = f"cid,source,target,capacity_gbps\n7.0,A,B,10\n,B,C,10\n{other_id},A,C,10"
+    assert tuple(import_links(text).circuit_ids.values()) == expected_ids
 
 
 @pytest.mark.parametrize("spelling", ["New  York", "New York\u200b"])

@@ -107,7 +107,7 @@ def import_topology_rows(
     edges = _select_active_edges(path, graph.edges, options.active_statuses)
     if graph.nodes is None:
         edges = _select_two_ended_edges(edges, listed_names)
-    edges = convert_admin_groups(path, _qualify_circuit_ids(path, edges))
+    edges = convert_admin_groups(path, _qualify_circuit_ids(path, _restore_integer_ids(edges)))
     limits.check_count(path, "edges", len(edges), 1, MAX_EDGE_COUNT)
     nodes, router_sites = graph.nodes or _collect_nodes(edges), dict[str, str]()
     if options.routers_path and router_rows is not None:
@@ -227,14 +227,21 @@ def _is_placeholder(name: str) -> bool:
     return is_missing or NO_SITE.fullmatch(name) is not None
 
 
-def _qualify_circuit_ids(path: Path, edges: list[Row]) -> list[Row]:
-    """Prefix the provider to each circuit ID that several providers use. "7.0" becomes "7"."""
-    edges = [
-        replace(edge, cells={**edge.cells, "circuit_id": strip_zero_fraction(name)})
-        if (name := edge.get_text("circuit_id")).endswith(".0")
-        else edge
-        for edge in edges
+def _restore_integer_ids(edges: list[Row]) -> list[Row]:
+    """Read the circuit ID "7.0" as "7", if every ID has that form."""
+    names = {edge.get_text("circuit_id") for edge in edges}
+    names = {name for name in names if name.lower() not in MISSING_VALUES}
+    if not names or any(strip_zero_fraction(name) == name for name in names):
+        return edges
+    new_names = (strip_zero_fraction(edge.get_text("circuit_id")) for edge in edges)
+    return [
+        replace(edge, cells={**edge.cells, "circuit_id": name})
+        for edge, name in zip(edges, new_names, strict=True)
     ]
+
+
+def _qualify_circuit_ids(path: Path, edges: list[Row]) -> list[Row]:
+    """Prefix the provider to each circuit ID that several providers use."""
     providers = defaultdict(set)
     for edge in edges:
         circuit_id, provider = edge.get_text("circuit_id"), edge.get_text("provider")
