@@ -111,7 +111,7 @@ At dc6d7890 it takes 61.3 s both with the reuse and with `MIN_OUTAGE_FRACTION` i
 The controllers' logs show where: from 5 s after the return one slice can plan only 74.8 of its 78.9 Tbps, and its shares do not change until 62 s, when those of all slices do.
 So the relays' first bids after the return were short, and nothing asked for new ones. We suspect the returned routers' first readings, and did not confirm that.
 
-At 28551a09 we repeated only the share protocol of that run, and routed each slice's true traffic inside its grants. Every slice carried 100.0% from 6 s after the return, so that shortfall did not recur. We did not repeat the run with controllers.
+At 28551a09 we repeated only the share protocol of that run, and routed each slice's true traffic inside its grants. Every slice carried 100.0% from 6 s after the return, so that shortfall did not recur. At 58979609 the benchmark itself is within 1% after 3.7 s, and its other two regions after 2.3 and 4.0 s. We did not find which change ended the shortfall, so its cause remains unconfirmed.
 
 ## The final source on 10 cores
 
