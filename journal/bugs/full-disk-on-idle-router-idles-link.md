@@ -18,7 +18,7 @@ The same ends the lack of plans under a new leader beside a majority of full dis
 | A smaller allowance in memory, with the write marker deleted | Not built. A restart without a controller would then stop a router that today keeps its traffic |
 
 **A hole in the first fix.** A clean close deletes the log, and with it the reserved space: 0 of 20 saves then succeeded. We assumed that a killed router keeps its log, but a model that tested the fix found that every start opens and closes the store once.
-The log now gets a second name before a close, and the next opening clears its header and uses it again. 20 of 20 saves succeed.
+The log now gets a second name before a close, and the next opening clears its header and uses it again. 20 of 20 saves succeed. The same model then found that a router never closes its store at SIGTERM, so a finalizer now makes that name.
 
 **Cost.** One `fsync` per opening. One `fallocate` per write, and one more transaction and checkpoint at the first write and whenever the record has doubled. No format has changed.
 

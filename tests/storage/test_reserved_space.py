@@ -11,7 +11,7 @@ from geltrun.storage.store import SqliteStore
 
 MOUNT_COMMAND = 'mount -t tmpfs -o size=8m tmpfs "$0" && exec "$@"'
 SCRIPT = """
-import contextlib, pathlib, sys
+import contextlib, gc, pathlib, sys
 from geltrun.storage.store import SqliteStore
 
 directory, record_size = pathlib.Path(sys.argv[1]), int(sys.argv[2])
@@ -20,7 +20,10 @@ store.save(bytes(record_size))
 with (directory / "filler").open("ab", buffering=0) as filler:
     for index in range(1, 40):
         if is_reopened := index % 13 == 0:
-            store.close()
+            if index > 13:
+                store.close()
+            del store  # as at the exit of a router, which does not close its store
+            gc.collect()
         with contextlib.suppress(OSError):
             while True:
                 filler.write(bytes(2**16))

@@ -5,6 +5,7 @@ import math
 import os
 import sqlite3
 import time
+import weakref
 import zlib
 from collections.abc import Callable
 from contextlib import suppress
@@ -133,7 +134,7 @@ class SqliteStore:
 
     def close(self) -> None:
         if self._connection:
-            retain_log(self._wal_path)
+            self._retain_log()
             self._connection.close()
         self._connection = None
 
@@ -302,6 +303,8 @@ class SqliteStore:
         connection = sqlite3.connect(uri, isolation_level=None, check_same_thread=False, uri=True)
         connection.text_factory = lambda content: content.decode(errors="replace")
         self._connection = connection
+        # Garbage collection and the interpreter's exit close the connection too.
+        self._retain_log = weakref.finalize(self, retain_log, self._wal_path)
         return connection
 
     def _load_tables(self, connection: sqlite3.Connection) -> bool:
