@@ -76,4 +76,4 @@ The proposal was that a member without a plan in force discards its generation w
 
 So it needs a new stored field and two new rules inside the safety argument. It would save one router a wait for its next plan, after a pause and three restarts. Schedules reach that state about once in a thousand, and a few dozen could be run, which would have checked nothing.
 
-`--inheritance` seed 98100141 at d8cdc70d violates `containment` in this way, by its history: a router that was revoked at 0.9 s returns after all members have restarted, and is stopped 7 s later when another router starts.
+`--inheritance` seed 98100141 at d8cdc70d violates `containment` in this way, by its history: a router that was revoked at 0.9 s returns without hearing of that, and is stopped 7 s later when another router starts.
