@@ -251,16 +251,17 @@ def test_target_of_an_unknown_base_reverses_no_change_back_to_the_first_value(cl
     write_deployment(resized, client.catalog.get_directory(resized.deployment_id))
     client.fetch_network = AsyncMock(return_value=None)
 
-    def review_target(link):
-        target = replace_topology(NEW, set_capacity(NEW.network.topology, link, 8.0))
-        target = replace(target, deployment_id="3" * 16)
-        write_deployment(target, tmp_path / link, base_id="2" * 16)
-        request = _StepRequest(Step.PREPARE, tmp_path / link, [], is_forced=False)
+    def review_target(link, capacity_gbps):
+        target = replace_topology(NEW, set_capacity(NEW.network.topology, link, capacity_gbps))
+        target, directory = replace(target, deployment_id="3" * 16), tmp_path / "target"
+        write_deployment(target, directory, base_id="2" * 16)
+        request = _StepRequest(Step.PREPARE, directory, [], is_forced=False)
         asyncio.run(_review_reversals(client, request, client.states, OLD.network, target))
 
-    review_target("0")
+    review_target("0", 7.0)
+    review_target("1", 8.0)
     with pytest.raises(InputError, match="lacks the last change of"):
-        review_target("1")
+        review_target("1", 7.0)
 
 
 @pytest.mark.parametrize("circuit_id", ["X-1 ", "Zu\u0308rich-1"])

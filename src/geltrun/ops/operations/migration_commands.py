@@ -173,8 +173,15 @@ async def _review_reversals(
     first_directory = catalog.list_directories()[0]
     base_id = read_manifest(request.target_directory).base_deployment_id
     base = await client.fetch_network(base_id, states) if base_id else None
-    # A target whose base is unknown may predate every change, also one back to an earlier value.
-    bases = [base] if base else _read_committed_networks(catalog, target_id)
+    # A target whose base is unknown may predate every change since the first deployment. A change
+    # back to the first value shows only in the deployments between, whose value the target has.
+    later_networks = [] if base else _read_later_networks(catalog, target_id)
+    base = base or read_network(first_directory)
+    changes = find_reversed_changes(base, network, target.network)
+    for later in later_networks:
+        new_properties = find_changes(later, target.network)
+        reversed_changes = find_reversed_changes(later, network, target.network)
+        changes += [each for each in reversed_changes if each not in new_properties]
     # A provisioned directory that has run before can also be a second attempt at its migration.
     directory, was_committed = catalog.get_directory(target_id), catalog.was_committed(target_id)
     is_going_back = was_committed and (
@@ -186,12 +193,12 @@ async def _review_reversals(
     subjects = list(map(current.describe_link, removed_links))
     subjects += dict.fromkeys(
         each.describe_change(current)
-        for base in bases
-        for each in find_reversed_changes(base, network, target.network)
+        for each in changes
         if not (each.owner == "link" and each.owner_index in removed_links)
     )
     old, new = network.get_operator_policy(), target.network.get_operator_policy()
-    has_changed = any(old != each.get_operator_policy() for each in bases)
+    has_changed = old != base.get_operator_policy()
+    has_changed |= any(new == each.get_operator_policy() for each in later_networks)
     policy_subject = f"the change to the policy {old}"
     if old != new and (has_changed or not (new or base_id)):
         subjects.append(policy_subject)
@@ -208,11 +215,10 @@ async def _review_reversals(
         client.report_message(f"This migration changes the policy from {old} to {new}.")
 
 
-def _read_committed_networks(catalog: DeploymentCatalog, ignored_id: str) -> list[Network]:
-    """The first deployment is never ignored."""
-    first_directory, *directories = catalog.list_directories()
-    directories = [e for e in directories if e.name != ignored_id and catalog.was_committed(e.name)]
-    return list(map(read_network, [first_directory, *directories]))
+def _read_later_networks(catalog: DeploymentCatalog, ignored_id: str) -> list[Network]:
+    """Return those of the deployments after the first that have been committed."""
+    directories = (each for each in catalog.list_directories()[1:] if each.name != ignored_id)
+    return [read_network(each) for each in directories if catalog.was_committed(each.name)]
 
 
 def _check_renamed_drains(states: States, source: Network, target: Network) -> None:
