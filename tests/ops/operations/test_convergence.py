@@ -16,6 +16,11 @@ def test_throughput_returns_to_that_of_a_fresh_cluster(seed):
     assert check_convergence(seed).violations == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart gains 1.8% of the traffic")
+def test_throughput_returns_in_an_overloaded_network():
+    assert check_convergence(11303).violations == []
+
+
 def test_controller_that_misses_every_repair_is_found(monkeypatch):
     set_link_state = PlanningScheduler.set_link_state
 
