@@ -2,10 +2,10 @@
 
     python -m experiments.large_cluster.two_regions DIRECTORY [--routers N] [--slices N]
 
-A quarter of the routers and each slice's second controller are in a network namespace of their
-own, so most slices get a leader on each side. Each controller shares a core with at most one other,
-and the routers get the remaining cores. The output has the seconds from each heal to the fences and
-plans of that region, and the changes of leader.
+A quarter of the routers and each slice's second controller are in a network namespace of their own,
+so most slices get a leader on each side. Each controller shares a core with at most one other, and
+the routers get the remaining cores. Other load on the machine saturates those. The output has the
+seconds from each heal to the fences and plans of that region, and the changes of leader.
 """
 
 import argparse
@@ -39,7 +39,7 @@ from geltrun.storage.run_directory import RunDirectory
 MAIN_HOST, REGION_HOST, REPLAYER_HOST = HOSTS = "10.9.0.1", "10.9.0.2", "10.9.0.3"
 ONE_WAY_DELAY_S = 0.075
 PARTITIONS_S, END_S, START_DELAY_S = [(35, 80), (125, 160)], 185, 45
-WINDOW_S = 20
+WINDOW_S = 20  # after each heal; a later fence or plan is printed as this
 TUNSETIFF, IFF_TUN_NO_PI = 0x400454CA, 0x1001
 
 
@@ -145,7 +145,7 @@ def print_heals(run_directory: Path, region: np.ndarray) -> None:
         print(f"the heal at {healed_at_s} s; half, 90% and all of the region's routers:")
         for name in "FenceAccepted", "PlanAccepted":
             first_s = {node: time_s for time_s, node, each, _ in reversed(window) if each == name}
-            print(f"  {name}", format_quantiles([first_s.get(node, np.inf) for node in nodes]))
+            print(f"  {name}", format_quantiles([first_s.get(node, WINDOW_S) for node in nodes]))
         for time_s, node, name, value in window:
             if name == "LeadershipChanged":
                 print(f"  {time_s:.1f} s: {node} is a standby: {value}")
