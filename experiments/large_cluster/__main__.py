@@ -1,6 +1,6 @@
 """The drill of a large cluster: a shift, a cut, power losses, a lost disk, reboots and a region.
 
-On one machine:
+On one machine, which needs over 64 GiB:
 
     python -m experiments.large_cluster prepare DIRECTORY
     geltrun run DIRECTORY/scenario --deployment DIRECTORY/deployment --cycle-seconds 60 --output RUN

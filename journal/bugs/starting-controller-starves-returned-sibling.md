@@ -6,11 +6,13 @@
 
 **Cause.** The new controller's last reads covered the outage, so it estimated one router at the whole site and the other at 0. It had seen no change of service, and the returned router had no idle plan.
 
-**Fix.** Before its first result, a controller divides the estimate of a site evenly if one of its routers has advertised its links, or was drained or undrained, within the last three reads. Each record's sequence is its time, so no message changed.
+**Fix.** Before its first result, a controller divides the estimate of a site evenly if one of its routers has advertised its links, or was drained or undrained, within the last three reads. The router's reads must also show no traffic, or a large change. Each record's sequence is its time, so no message changed.
 The first job waits up to 1 s for a status, which has the link state. An `empty` router now counts like one with an idle plan.
 
 Dividing every estimate evenly would have brought back [an earlier bug](uneven-ingress-is-planned-evenly.md). Requiring the router to have under half of its part left 7% lost, since a read can cover half of the return.
 
-**Cost.** If a site's traffic is uneven, and one of its links changed in the 30 s before a controller's start, that site is planned evenly until the next reads.
+The first fix lacked the condition on the reads. A model that tested it restarted an agent and the controller of a site with 70 and 10 Gbps, and the busy router admitted 54 Gbps for 15 s.
 
-**Test.** `test_a_controller_that_starts_after_a_return_plans_for_both_siblings`, and the case `sites/starting-controller-starves-returned-sibling`.
+**Cost.** If a router has almost none of its site's traffic, and one of its links changed in the 30 s before a controller's start, that site is planned evenly until the next reads.
+
+**Test.** `test_a_controller_that_starts_after_a_return_plans_for_both_siblings`, `test_a_controller_that_starts_after_a_change_of_links_keeps_an_uneven_division`, and the case `sites/starting-controller-starves-returned-sibling`.

@@ -276,9 +276,11 @@ def list_sent_requests(requests):
 
 
 def test_a_router_has_only_one_open_poll():
-    polls = [Fence("id", 0, router, 0, request_id=each) for each in (1, 2) for router in (1, 2)]
-    fence = Fence("id", 0, 1, 5)
-    assert list_sent_requests([*polls, *polls, fence]) == [[polls[0]], [polls[1]], [fence]]
+    polls = [Fence("id", 0, 1, 0, request_id=each) for each in (1, 2)]
+    heartbeat = Fence("id", 0, 1, 0, request_id=3, active_election_id=5)
+    fence, other_poll = Fence("id", 0, 1, 5), Fence("id", 0, 2, 0)
+    calls = list_sent_requests([*polls, heartbeat, fence, other_poll])
+    assert calls == [[polls[0], heartbeat], [fence], [other_poll]]
 
 
 def test_only_the_last_request_follows_an_open_one():

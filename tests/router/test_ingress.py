@@ -171,3 +171,18 @@ def test_a_controller_that_starts_after_an_undrain_plans_for_both_siblings():
     for _ in range(20):
         cluster.run_seconds(1)
         assert cluster.compute_admitted_gbps() == pytest.approx(80)
+
+
+def test_a_controller_that_starts_after_a_change_of_links_keeps_an_uneven_division(monkeypatch):
+    for name in "get_fractions", "compute_mean_fractions":
+        monkeypatch.setattr(IngressTimeline, name, lambda *_: np.array([0.875, 0.125, 1, 1]))
+    cluster = SimulatedSites(build_scenario(SHARED_LINKS, {("a", "d"): 80}))
+    cluster.run_seconds(CYCLE_S)
+    cluster.stop_controllers()
+    cluster.stop_router(1)
+    cluster.start_router(1)
+    cluster.run_seconds(8)
+    cluster.start_controller(cluster.machines[NodeId(Role.CONTROLLER, 0)])
+    for _ in range(20):
+        cluster.run_seconds(1)
+        assert cluster.compute_admitted_gbps() == pytest.approx(80)

@@ -492,7 +492,9 @@ class Controller:
         if not self._has_result:
             age_s = RECENT_READ_COUNT * MIN_READ_INTERVAL_S * self._settings.reaction_scale
             read_s = max(now_s - age_s, self._settings.epoch_s)
-            routers |= self._link_state.select_changed_routers(self._sessions, read_s)
+            changed_routers = self._link_state.select_changed_routers(self._sessions, read_s)
+            has_returned = self._estimator.select_unsettled_routers(changed_routers)
+            routers.update(np.flatnonzero(has_returned).tolist())
         routers -= self._excluded_routers
         time_s, cycle = self._settings.to_scenario_seconds(now_s), self._estimated_cycle
         if routers and self._estimator.anticipate_returns(routers, time_s):

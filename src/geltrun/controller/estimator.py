@@ -70,6 +70,7 @@ _MAX_WRAP_GROWTH = 4.0  # a decrease is a wrap only if its rate is below this mu
 _MAX_OVERSUBSCRIPTION = 1000.0  # a rate above this multiple of the router's capacity is corrupt
 _MAX_OMISSION_COUNT = 6  # a pair is idle once its router has omitted it this often in a row
 _MAX_WAITING_FRACTION = 0.5  # of its part, in the estimate of a router that takes no traffic
+_MAX_SETTLED_FRACTION = 0.15  # of its part; more than the noise of one read
 
 _READ = np.dtype([("byte_count", np.uint64), ("time_s", np.float64)])
 _NO_READ = np.array((0, np.nan), _READ)
@@ -172,12 +173,27 @@ class Estimator:
 
     def select_underloaded_routers(self, routers: Collection[int]) -> BoolArray:
         """Return ``[router]``: those of ``routers`` with far less than an even part of a site."""
+        is_selected, gbps, even_gbps = self._sum_router_rates(routers, self._filter["level_gbps"])
+        return np.asarray(is_selected & (gbps < _MAX_WAITING_FRACTION * even_gbps))
+
+    def select_unsettled_routers(self, routers: Collection[int]) -> BoolArray:
+        """Likewise, those whose traffic is absent, or has changed much with the last read."""
+        state, earlier_gbps = self._filter, self._earlier_filter["level_gbps"]
+        earlier_gbps = np.where(state["measurement_count"] > 1, earlier_gbps, state["level_gbps"])
+        is_selected, gbps, even_gbps = self._sum_router_rates(routers, state["level_gbps"])
+        change_gbps = np.abs(gbps - self._sum_router_rates(routers, earlier_gbps)[1])
+        margin_gbps = _MAX_SETTLED_FRACTION * even_gbps
+        return np.asarray(is_selected & ((gbps < margin_gbps) | (change_gbps > margin_gbps)))
+
+    def _sum_router_rates(
+        self, routers: Collection[int], rate_gbps: FloatArray
+    ) -> tuple[BoolArray, FloatArray, FloatArray]:
+        """Return by router: whether it is of ``routers``, its sum, and an even part of its site."""
         topology, is_in_service = self._topology, self._is_in_service
-        gbps = np.bincount(self._pairs.source, self._filter["level_gbps"], topology.router_count)
+        gbps = sum_by_index(self._pairs.source, rate_gbps, topology.router_count)
         site_gbps = np.bincount(topology.router_site, gbps)[topology.router_site]
-        expected_gbps = site_gbps * compute_ingress_fractions(topology, is_in_service)
-        is_selected = np.isin(np.arange(topology.router_count), list(routers))
-        return np.asarray(is_selected & (gbps < _MAX_WAITING_FRACTION * expected_gbps))
+        even_gbps = site_gbps * compute_ingress_fractions(topology, is_in_service)
+        return np.isin(np.arange(topology.router_count), list(routers)), gbps, even_gbps
 
     def _redivide_sites(self, is_moved: BoolArray, time_s: float) -> bool:
         """Divide the traffic of each site with a router of ``is_moved`` evenly again."""

@@ -33,17 +33,11 @@ class RouterChannels:
         self._requests = defaultdict[tuple[int, bool], list[RouterRequest]](list)
 
     def queue_request(self, request: RouterRequest) -> bool:
-        """Return whether to start ``send_requests``. Otherwise the open call precedes ``request``.
-
-        A poll would then only repeat that call, which TCP already retries, so it is dropped.
-        """
+        """Return whether to start ``send_requests``. Otherwise it replaces any that waits."""
         requests = self._get_queue(request)
-        if not requests:
-            requests.append(request)
-            return True
-        if not is_status_poll(request):
-            requests[1:] = [request] if request != requests[0] else []
-        return False
+        is_idle = not requests
+        requests[1:] = [] if request in requests[:1] else [request]
+        return is_idle
 
     async def send_requests(
         self, request: RouterRequest, send: Callable[[RouterRequest], Awaitable[None]]
