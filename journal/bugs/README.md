@@ -701,3 +701,5 @@
 - [A slice whose solver failed kept its claims](failed-solver-keeps-idle-loans.md)
 - [A slice lent the share of a failed router, which its sibling needed](relay-lends-failed-siblings-share.md)
 - [A controller that started after a router's return took that router's allowance away](starting-controller-starves-returned-sibling.md)
+- [A new leader's first heartbeat was dropped, and the next standby deposed it](dropped-first-heartbeat-causes-second-takeover.md)
+- [On four cores an overload outlasted its cause](overload-outlasts-its-cause.md)
