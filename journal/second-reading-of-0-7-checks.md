@@ -1,6 +1,6 @@
 # A second reading of the checks of 0.7.0
 
-A model that wrote none of the changes read every changed or deleted line since 76a24948 (0.6.0), up to 7618ed1a, in `tests/`, `checking/`, `lab/verification/`,
+A model that wrote none of the changes read every changed or deleted line since 76a24948 (0.6.0), up to 677d47ee, in `tests/`, `checking/`, `lab/verification/`,
 `experiments/promises/` and `.ci/`. A script also compared the test names and the marks of each changed file. No passing test became an expected failure.
 It ran code only where a row says so. Test paths are relative to `tests/`.
 
@@ -71,11 +71,15 @@ A store now reserves its space, so a full disk no longer fails a running router'
 | `lab/simulation/processes.py` | Saved shares never expired, unlike the real file | It hid the floor after a long restart. Its author has added the expiry |
 | `.ci/run` | Two cases share a pair of cores, unless they have dedicated ones | No limit changed. The cases have less CPU time |
 | `controller/test_handover.py`, `storage/test_reserved_space.py` | More parameters, with the same defaults; the store is also reopened | As strict, and stricter |
+| `ops/operations/test_migration_commands.py` | A target of an unknown base is refused only with the undone value, not with any other | **Looser** than an hour earlier, and right: that refusal failed an older test. Both sides are asserted |
+| `ops/formats/test_exports.py` | Other circuit IDs with a zero fraction | As exact. An ID such as `x1.0` is no longer tested |
+| `controller/test_returning_routers.py` | A first heartbeat follows an open poll | Stricter |
+| The new [drill on Open vSwitch](switch-drill.md) | Three definitions, the traffic and the pause between faults changed after two failed runs | Only that entry was read, not the code. The definitions are plausible, but the drill is **looser** than its first version: it demands no plan after a fault, and its passes say nothing about faults 3 s apart |
 | `checking/packet_run.py`, `packet_maintenance.py`, `sequences/`, `cases/run_cases.py` | More output, a new fault and a new check | Same verdicts |
 
 ## The known issues
 
 Every test, case and script that `docs/known-issues.md` names exists. The README lacked the late plans while routers are down, and listed two bugs that were fixed. Both are corrected.
 
-Several bugs have no expected failure. Their rows name a benchmark, a case that passes on small networks, or a test that passes beside the bug, such as `test_slices_lend_inside_a_partition`.
+Several bugs have no expected failure. Four new rows name no test at all, one of them under safety. Others name a benchmark, a case that usually passes, or a test that passes beside the bug, such as `test_slices_lend_inside_a_partition`.
 The expected failure of `test_announcement_that_waited_on_a_stopped_machine_stops_no_router` has no row; `docs/design/time.md` states its assumption.
