@@ -41,9 +41,11 @@ Two further changes gained nothing, and were dropped. Each had one run, with the
 | a starved cluster on 4 cores | 9.1, 9.2; 7.6, 7.7 | 5.0, 10.6; 8.3, 8.6 |
 | a cluster on 10 cores | | 4.0, 7.9; 3.8, 6.4 |
 | the other version, at the same time | 5.6, 6.9; 8.7, 9.0 | 4.0, 6.4; 6.1, 8.8 |
+| the same, with the cores exchanged | 11.3, 11.5; 12.0, 12.2 | 5.6, 10.0; 5.6, 8.7 |
 | three clusters on 18 cores, which starved the routers | over 20; 8.0, 8.1 | over 20; 11.2, over 20 |
 
-Without the starved runs, the median router waits 3.8 to 8.3 s instead of 5.6 to 9.1 s. A deposed instance took over again in four of four heals before, and in none of six since. **The last router is no faster.**
+Without the starved runs, the median router waits 3.8 to 8.3 s instead of 5.6 to 12.0 s. A deposed instance took over again in six of six heals before, and in none of eight since. **For the last router the ranges overlap:** 6.4 to 10.6 s against 6.9 to 12.2 s.
+These runs dropped a poll behind an open one, where it [now waits](bugs/dropped-first-heartbeat-causes-second-takeover.md).
 
 The handshakes are still 3 per returning router, and on the event loop. After its fence, a returning router waits for a round of votes, and then for one or two phases. The drill on 227 machines was not repeated, so its violation is not shown to be gone.
 
