@@ -703,3 +703,4 @@
 - [A controller that started after a router's return took that router's allowance away](starting-controller-starves-returned-sibling.md)
 - [A new leader's first heartbeat was dropped, and the next standby deposed it](dropped-first-heartbeat-causes-second-takeover.md)
 - [On four cores an overload outlasted its cause](overload-outlasts-its-cause.md)
+- [A heal connected a stopped agent's device to the heir of its allowance](heal-connects-claimed-device.md)

@@ -6,6 +6,7 @@ from functools import partial
 import numpy as np
 import pytest
 
+from checking.devices import add_devices
 from checking.fuzzing import SETTINGS
 from checking.inheritance import InheritanceSchedule, PlanInheritanceSchedule
 from checking.invariants import CheckedCluster, InvariantError
@@ -14,6 +15,7 @@ from geltrun.controller.core import Controller
 from geltrun.model.intent import IntentKind
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance, ForwardingKind, Routing
+from geltrun.router.heal_checks import find_missing_echoes, select_echoes
 from geltrun.router.inheritance import NO_INHERITANCE, RESIDUAL_FRACTION, Inheritance
 from geltrun.storage.deployment import read_router_config, write_deployment
 from tests.controller.scripted_cluster import ScriptedEnvironment, run_seconds
@@ -143,6 +145,23 @@ def test_random_fault_schedules_without_controllers_keep_every_invariant(seed):
     schedule = InheritanceSchedule(seed)
     schedule.run()
     assert schedule.environment.fault_count["inheritance"]
+
+
+def test_a_heal_awaits_the_echo_of_a_router_that_a_claim_names(site):
+    """The device of a stopped agent would otherwise use the allowance beside its heir."""
+    heir = site.cluster.routers[site.heirs[0]]
+    database = heir.synchronizer.database
+    routers, claim_ids = find_missing_echoes(database, site.heirs[0], heir.read_clock())
+    assert set(routers) == {site.absent}
+    assert claim_ids == {claim.claim_id for claim in database.claims.values()}
+    entry = database.get_link_advertisement(site.absent)
+    assert select_echoes(database, entry, ()) == claim_ids
+
+
+def test_the_device_of_a_stopped_agent_shares_no_arc_with_its_heir_after_a_heal():
+    schedule = PlanInheritanceSchedule(98300263)
+    add_devices(schedule, 98300263)
+    schedule.run()
 
 
 def test_a_random_fault_schedule_with_inheritance_on_plans_keeps_every_invariant():

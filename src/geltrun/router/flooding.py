@@ -478,8 +478,9 @@ class Flooder:
         if priority is Priority.DEFERRED and self._has_echo and not is_reachable:
             return priority
         is_echo = not set(previous.generation_ids).issuperset(entry.generation_ids)
-        # A heal awaits the echo of a revoked router, and keeps it unreachable.
-        is_awaited = is_echo and self._is_revoked(origin) and not self._is_behind_large_cut(origin)
+        # A heal awaits the echo of a revoked or claimed router, and keeps it unreachable.
+        is_awaited = is_echo and (self._is_revoked(origin) or bool(self._database.claims))
+        is_awaited = is_awaited and not self._is_behind_large_cut(origin)
         if is_reachable and (
             is_awaited  # The heal may be beyond the tree.
             or entry.unverified_links != previous.unverified_links

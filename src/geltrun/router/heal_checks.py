@@ -5,6 +5,7 @@
   then probes its neighbours, as after the failure of a member (see ``probes``).
 - A router that was revoked behind a cut still uses an allowance that others now hold. So a bundle
   that ends a cut stays down until each such router that it connects has *echoed* the generation.
+  So it does for a router that a sibling's claim names (see ``inheritance``), and that claim.
   Any other bundle counts as up unless an end that has echoed it too advertises the bundle as down.
 - A router that returns keeps its links down until its neighbours have advertised them as up. The
   other routers then see one change, its own advertisement. If it returns with others, it also
@@ -20,6 +21,7 @@ from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import Generation, LinkAdvertisement
 from geltrun.router.flooding import MIN_GROUP_ROUTER_COUNT, Backoff
 from geltrun.router.heal_barrier import HealBarrier
+from geltrun.router.inheritance import list_claimed_routers
 from geltrun.router.liveness import MAX_HOLD_TIME_S
 
 PARTIAL_HEAL_DELAY_S = 1.0  # one flood and one round of probes
@@ -197,7 +199,7 @@ class HealChecks:
 def find_missing_echoes(
     database: LinkStateDatabase, own_router: int, now_s: float
 ) -> tuple[list[int], set[int]]:
-    """Return the other routers that have yet to echo a generation in force, and those IDs."""
+    """Return the other routers that have yet to echo a generation or a claim, and those IDs."""
     routers: list[int] = []
     generation_ids: set[int] = set()
     for generation in database.generations.values():
@@ -205,6 +207,16 @@ def find_missing_echoes(
         if now_s < generation.until_s and uninformed_routers:
             routers += uninformed_routers
             generation_ids.add(generation.generation_id)
+    for claim in database.claims.values():
+        if claimed_routers := [
+            router
+            for router in list_claimed_routers(claim)
+            if router != own_router
+            and router < database.topology.router_count
+            and claim.claim_id not in database.get_link_advertisement(router).generation_ids
+        ]:
+            routers += claimed_routers
+            generation_ids.add(claim.claim_id)
     return routers, generation_ids
 
 
@@ -229,7 +241,8 @@ def select_echoes(
     """Return the IDs of the generations that the origin of ``entry`` must echo.
 
     They revoke it, or routers behind a cut that has one of its ``neighbours``. Those of ``entry``
-    stay for as long as it knows them. With ``neighbours`` it also echoes every sibling's claim.
+    stay for as long as it knows them. It also echoes the claims that name it, and with
+    ``neighbours`` all others.
     """
 
     def is_awaited(generation: Generation) -> bool:
@@ -238,7 +251,8 @@ def select_echoes(
         is_cut_off = not (routers and is_reachable[routers].all())  # Version 0.5.0 names none.
         return is_cut_off and not is_reachable[list(neighbours)].all()
 
-    return {claim.claim_id for claim in database.claims.values() if neighbours} | {
+    claims = database.claims.values()
+    return {e.claim_id for e in claims if neighbours or entry.origin in list_claimed_routers(e)} | {
         generation.generation_id
         for generation in database.generations.values()
         if generation.generation_id in entry.generation_ids

@@ -10,7 +10,8 @@ plan in force accepts none. So the safe allowances bound the slice, whatever a c
 No named router is an heir, so the heirs' equal parts of an allowance sum to at most all of it.
 
 Flooding preserves order. After a heal, a router therefore learns of the claim before it learns of
-the bundle, and the heir learns that the router has not accepted it. The states of an heir::
+the bundle, and the heir learns that the router has not accepted it. A device whose agent has
+stopped learns nothing, so a heal also awaits the named routers' echoes. The states of an heir::
 
     idle --a sibling has been out of service for the delay--> request --confirmed--> claim
     claim --unconfirmed for the timeout--> request
@@ -348,6 +349,10 @@ class _Acceptance(NamedTuple):
             return False
         has_declaration = bool(self.declaration) or not _is_plan_claim(claim)
         return has_declaration and claim.claim_id in self.claim_ids
+
+
+def list_claimed_routers(claim: ShareRecord) -> list[int]:
+    return [router for router in _decode_integers(claim.payload) if router >= 0]
 
 
 def _is_plan_claim(claim: ShareRecord) -> bool:
