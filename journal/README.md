@@ -231,6 +231,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A second reading of the checks that the fixes changed](review-of-changed-checks.md)
 - [Fault schedules after the routers' fixes](schedules-after-the-router-fixes.md)
 - [Comparing the state after faults with a fresh cluster](convergence.md)
+- [Ten thousand fault schedules](ten-thousand-schedules.md)
 - [CI on eight cores](ci-on-eight-cores.md)
 
 ## Tests and bugs

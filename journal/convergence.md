@@ -21,3 +21,5 @@ Seeds 10000 to 10059 passed on 28551a09. Of seeds 11000 to 11399 on d8cdc70d, se
 - In all seven, the cluster drops traffic. Three of them have a failed solver.
 - Three passed after the changes to the relays, but only because the *fresh* cluster then carried less: 1,138 instead of 1,200 Gbps in seed 11309. So these networks have several stable divisions of the shares, and the cluster can start in a poor one too.
   Whether those changes make that likelier is not known.
+
+On 0dcbf80c, seven of the same 400 failed: 11098, 11114, 11145, 11200, 11303, 11305 and 11306. The worst is 11305, with 1,109 against 1,186 of 1,200 Gbps. Start there.
