@@ -16,6 +16,6 @@ Every second block of 20 inheritance seeds had `--devices`.
 - 99108545 and 99109871 fail on 28551a09 too. The other six pass there, but any change shifts the draws, so that shows no regression. 28551a09 had none in 2,000, which a rate of 8 in 10,000 gives one time in five. We ran no baseline of equal size.
 - In the three `release` violations that we read, the claimed router was `empty`, and so admitted nothing anyway. We did not find why its claim outlasted the deadline.
 - In 98300546, a rollout's phase gave a router an empty plan while others returned. In 98000129, a router with the right time took that of a starting neighbour whose wall clock was 2,151 s off.
-  99104287 came 8 ms after a paused router resumed. None of these is traced further, and the others not at all.
+  In 99104287, a slice held 80% of two arcs more than their policer passed, 8 ms after a paused router resumed. The arcs' capacity held. Trace this one first. None of these is traced further, and the others not at all.
 
 Command sequences 0 to 499 on 0dcbf80c: 26 have a violation (25 before), all of predicted losses. 49 refusals were harmless (50 before).
