@@ -38,6 +38,7 @@ RECORD_NAME = "audit.pickle"
 FAULTY_SLICES = (0, 1, 2)
 FIRST_FAULT_CYCLE = 3
 RECOVERY_CYCLES = 7
+CHECKS = checks.CHECKS + command_checks.CHECKS + recovery_checks.CHECKS + policy_checks.CHECKS
 
 
 async def observe_cluster(directory, record, arguments):
@@ -123,7 +124,7 @@ def print_recoveries(audit):
         print(tabulate(rows, headers, "github", floatfmt=".1f"), end="\n\n")
 
 
-def print_checks(audit):
+def print_checks(audit, map_checks=map):
     """Print one row per check, and return the number of violations."""
     record, violation_count = audit.record, 0
     restart_kinds = Counter(
@@ -141,18 +142,25 @@ def print_checks(audit):
     for fault, delay_s in recovery_checks.list_takeovers(audit):
         print(f"Takeover after {fault.name} of {fault.target}: {delay_s:.1f} s")
     print("\n| Promise | Cases | Violations | In cycles | First |\n" + "| --- " * 5 + "|")
-    for check in (
-        checks.CHECKS + command_checks.CHECKS + recovery_checks.CHECKS + policy_checks.CHECKS
-    ):
-        cases = list(check(audit))
-        violations = sorted(case[1:] for case in cases if not case[0])
-        cycles = sorted({audit.settings.get_cycle(time_s) for time_s, _ in violations})
-        first = ""
-        if violations:
-            first = f"{violations[0][0] - audit.settings.epoch_s:.1f} s: {violations[0][1]}"
-        print(f"| {check.__doc__} | {len(cases)} | {len(violations)} | {cycles or ''} | {first} |")
-        violation_count += len(violations)
+    for row, count in map_checks(partial(run_check, audit), CHECKS):
+        print(row, flush=True)
+        violation_count += count
     return violation_count
+
+
+def run_check(audit, check):
+    """Return the row of ``check`` in the table, and its number of violations."""
+    case_count, violations, first = 0, [], ""
+    for is_held, time_s, description in check(audit):
+        case_count += 1
+        if not is_held:
+            violations.append((time_s, description))
+    cycles = sorted({audit.settings.get_cycle(time_s) for time_s, _ in violations})
+    if violations:
+        time_s, description = min(violations)
+        first = f"{time_s - audit.settings.epoch_s:.1f} s: {description}"
+    cells = check.__doc__, case_count, len(violations), cycles or "", first
+    return f"| {' | '.join(map(str, cells))} |", len(violations)
 
 
 def save_record(directory, record):

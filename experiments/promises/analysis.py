@@ -7,7 +7,7 @@ sending of the next call if both replies show it, so sums over routers use only 
 import math
 from bisect import bisect
 from collections import defaultdict
-from functools import cache
+from functools import cache, lru_cache
 from itertools import pairwise
 
 import numpy as np
@@ -24,6 +24,7 @@ MAX_STALL_S = 0.5
 RECONNECTION_DELAY_S = 1.0
 MAX_REFIT_DELAY_S = 2.5
 MAX_INHERITANCE_S = 8.0  # after a sibling's fault: its start, and the withdrawal of the claim
+CACHE_SIZE = 4096  # of results that have a value per arc or path
 STORE_LOSSES = ("wipe_store", "corrupt_store", "restore_store")
 
 
@@ -105,19 +106,26 @@ class Audit:
         return len(self.deployments) > 1 and not self.record.commands
 
     def may_inherit(self, router, time_s):
-        """Return whether a sibling was just out of service, on safe plans or with no controller."""
+        """Return whether its site has just had a router on a safe plan, and one out of service."""
         start_s, site = time_s - MAX_INHERITANCE_S, self.topology.router_site[router]
         siblings = self.topology.find_site_routers(site)
         drained_routers = (self.find_intent(each)["router_drain"] for each in (start_s, time_s))
         is_absent = any(not each.isdisjoint(siblings) for each in drained_routers)
         is_absent |= self.has_fault([NodeId(Role.ROUTER, e) for e in siblings], start_s, time_s)
-        if len(siblings) == 1 or not is_absent:
-            return False
-        return not self.has_controller(self.router_slice[router], start_s, time_s) or any(
-            start_s < call.received_s <= time_s and call.reply.status.kind == "safe"
-            for each in siblings
-            for call in self.replies[each]
+        return (
+            len(siblings) > 1
+            and is_absent
+            and any(
+                start_s < call.received_s <= time_s and call.reply.status.kind == "safe"
+                for each in siblings
+                for call in self.replies[each]
+            )
         )
+
+    def list_adjacent_replies(self, router, time_s):
+        """Return the router's last call with a reply before ``time_s``, and its next one."""
+        index = bisect(calls := self.replies[router], time_s, key=lambda call: call.received_s)
+        return calls[max(index - 1, 0) : index + 1]
 
     def has_wrong_clock(self, call):
         error_s = 2 * self.settings.clock_error_s
@@ -147,8 +155,11 @@ class Audit:
         """After a migration, this is an upper bound."""
         return apply_grants(self.max_share[self.router_slice[router]], state.status.granted_units)
 
-    def list_simultaneous_values(self, compute_value):
-        """Yield (time, router, values[router, arc]) when a router certainly has a new value."""
+    def list_simultaneous_values(self, compute_value, combine_values=np.sum):
+        """Yield (time, router, values[slice, arc]) when a router certainly has a new value.
+
+        ``combine_values`` reduces the values of a slice's routers along axis 0.
+        """
         changes, max_gap_s = [], self.settings.cycle_s / 2
         for router, calls in self.replies.items():
             intervals, values = [], [compute_value(router, call.reply) for call in calls]
@@ -156,14 +167,19 @@ class Audit:
                 if np.array_equal(old, new) and after.sent_s - before.received_s < max_gap_s:
                     is_continued = intervals and intervals[-1][1] == before.sent_s
                     start_s = intervals.pop()[0] if is_continued else before.received_s
-                    intervals.append((start_s, after.sent_s, new))
-            for start_s, end_s, value in intervals:
-                changes += [(start_s, True, router, value), (end_s, False, router, 0.0)]
+                    intervals.append((start_s, after.sent_s, after.reply))
+            for start_s, end_s, state in intervals:
+                changes += [(start_s, True, router, state), (end_s, False, router, None)]
         values = np.zeros((self.topology.router_count, self.topology.arc_count))
-        for time_s, is_start, router, value in sorted(changes, key=lambda change: change[:3]):
-            values[router] = value
+        slice_values, changed_slices = np.zeros_like(self.max_share), set()
+        for time_s, is_start, router, state in sorted(changes, key=lambda change: change[:3]):
+            values[router] = compute_value(router, state) if is_start else 0.0
+            changed_slices.add(self.router_slice[router])
             if is_start:
-                yield time_s, router, values
+                for index in changed_slices:
+                    slice_values[index] = combine_values(values[self.router_slice == index], axis=0)
+                changed_slices.clear()
+                yield time_s, router, slice_values
 
     def list_states(self):
         return [(router, c.received_s, c.reply) for router, cs in self.replies.items() for c in cs]
@@ -173,7 +189,11 @@ class Audit:
         topology = self.topology
         for router, calls in self.replies.items():
             previous, end_s = {}, np.full(topology.router_count, -math.inf)
+            entries = None
             for _, time_s, state in calls:
+                if state.status.advertisements is entries:
+                    yield router, time_s, state, state.time_s < end_s[topology.arc_tail]
+                    continue
                 entries = state.status.advertisements
                 current = {e.origin: e for e in entries if isinstance(e, LinkAdvertisement)}
                 down_links = find_down_links(state)
@@ -229,39 +249,65 @@ def apply_grants(provisioned_share, granted_units):
     return np.maximum(decode_share(granted_units), MIN_SHARE_FRACTION * provisioned_share)
 
 
+_down_links_by_id = {}
+
+
 def find_down_links(state):
-    entries = (each for each in state.status.advertisements if isinstance(each, LinkAdvertisement))
-    return frozenset(link for each in entries for link in each.down_links)
+    """The cache holds each tuple of advertisements, so that no other object gets its ID."""
+    if id(advertisements := state.status.advertisements) not in _down_links_by_id:
+        entries = (each for each in advertisements if isinstance(each, LinkAdvertisement))
+        links = frozenset(link for each in entries for link in each.down_links)
+        _down_links_by_id[id(advertisements)] = advertisements, intern_links(links)
+    return _down_links_by_id[id(advertisements)][1]
 
 
 @cache
-def list_paths(policies):
-    """Return (endpoint, arcs, Gbps at the rate limit) for each segment list."""
-    paths, rows = policies.paths, []
-    for policy, (first, last) in enumerate(pairwise(paths.demand_offset)):
-        unit_gbps = policies.rate_limit_gbps[policy] / max(policies.weight[first:last].sum(), 1)
-        for path in range(first, last):
-            arcs = paths.arc[paths.path_offset[path] : paths.path_offset[path + 1]].tolist()
-            rows.append((policies.endpoint[policy], arcs, unit_gbps * policies.weight[path]))
-    return rows
+def intern_links(links):
+    return links
 
 
-@cache
+def expand_offsets(offsets):
+    """Return for each item the index of the range of ``offsets`` that has it."""
+    return np.repeat(np.arange(len(offsets) - 1), np.diff(offsets))
+
+
+def sum_along_paths(paths, arc_value):
+    hop_path = expand_offsets(paths.path_offset)
+    return np.bincount(hop_path, arc_value[paths.arc], len(paths.path_offset) - 1)
+
+
+def compute_arc_load(topology, paths, path_gbps):
+    hop_gbps = np.repeat(path_gbps, np.diff(paths.path_offset))
+    return np.bincount(paths.arc, hop_gbps, topology.arc_count).astype(float)
+
+
+def compute_path_limits(policies):
+    """Return the Gbps of each segment list at its policy's rate limit."""
+    policy = expand_offsets(policies.paths.demand_offset)
+    total_weight = np.bincount(policy, policies.weight, len(policies.endpoint))
+    return (policies.rate_limit_gbps / np.maximum(total_weight, 1))[policy] * policies.weight
+
+
+@lru_cache(CACHE_SIZE)
 def compute_limit_gbps(topology, policies):
     """Return each arc's load if traffic fills every rate limit."""
-    load_gbps = np.zeros(topology.arc_count)
-    for _, arcs, limit_gbps in list_paths(policies):
-        load_gbps[arcs] += limit_gbps
-    return load_gbps
+    return compute_arc_load(topology, policies.paths, compute_path_limits(policies))
+
+
+@lru_cache(CACHE_SIZE)
+def compute_live_capacity(topology, unusable_links):
+    return topology.compute_arc_capacity(unusable_links)
 
 
 @cache
 def compute_excess_gbps(topology, policies, allowance, unusable_links):
     load_gbps = compute_limit_gbps(topology, policies)
-    capacity_gbps = topology.compute_arc_capacity(unusable_links)
+    capacity_gbps = compute_live_capacity(topology, unusable_links)
     return (load_gbps - allowance.to_dense(topology.arc_count) * capacity_gbps).max()
 
 
 @cache
 def compute_path_hash(policies):
-    return hash(tuple((endpoint, *arcs) for endpoint, arcs, _ in list_paths(policies)))
+    paths = policies.paths
+    endpoint = policies.endpoint[expand_offsets(paths.demand_offset)]
+    return hash(tuple(a.astype(int).tobytes() for a in (endpoint, paths.path_offset, paths.arc)))

@@ -3,24 +3,28 @@
 import math
 from bisect import bisect
 from collections import defaultdict
-from functools import cache
+from functools import lru_cache
 from itertools import pairwise
 
 import numpy as np
 
 from experiments.promises.analysis import (
+    CACHE_SIZE,
     HOLD_TIME_S,
     LEASE_CYCLES,
+    MAX_INHERITANCE_S,
     MAX_REFIT_DELAY_S,
     MAX_STALL_S,
     STORE_LOSSES,
     TOLERANCE,
     apply_grants,
+    compute_arc_load,
     compute_excess_gbps,
     compute_path_hash,
+    compute_path_limits,
     decode_share,
+    expand_offsets,
     find_down_links,
-    list_paths,
 )
 from experiments.promises.optimum import compute_delivered_ratio
 from experiments.promises.recording import POLL_TIMEOUT_S
@@ -28,6 +32,12 @@ from geltrun.model.node import NodeId, Role
 
 MAX_GRANT_RETURN_S = 30.0  # after a share outage
 MAX_GRANT_PAUSE_S = 5.0  # after a migration step or a change of the share mode
+
+
+def find_rogue_slices(audit, time_s):
+    """Return ``is_rogue[slice]``."""
+    slices = range(len(audit.max_share))
+    return np.array([audit.has_scheduled_fault("controller_rogue", e, time_s) for e in slices])
 
 
 def check_healthy_slices(audit):
@@ -64,17 +74,23 @@ def check_policer_drops(audit):
 def check_policer_shares(audit):
     """1: a policer that drops still passes the present allowances of slices that are not rogue"""
     sent_s = {router: [call.sent_s for call in calls] for router, calls in audit.replies.items()}
-    to_dense = cache(lambda allowance: allowance.to_dense(audit.topology.arc_count))
+    window_s = max(1, 2.5 * np.median(np.diff(sent_s[0])))  # It has at least three polls.
+
+    @lru_cache(CACHE_SIZE)
+    def compute_min_fraction(*allowances):
+        return np.min([each.to_dense(audit.topology.arc_count) for each in allowances], axis=0)
+
     for owner, time_s, state in audit.list_states():
         if not state.policer_drop_gbps.any() or state.policer_share is None:
             continue
         total = np.zeros_like(state.policer_share)
+        is_rogue = find_rogue_slices(audit, time_s)
         for router, calls in audit.replies.items():
             index, slice_index = bisect(sent_s[router], time_s), audit.router_slice[router]
-            calls = [c for c in calls[max(index - 2, 0) : index + 1] if abs(c.sent_s - time_s) < 1]
-            is_rogue = audit.has_scheduled_fault("controller_rogue", slice_index, time_s)
-            if len(calls) == 3 and not is_rogue:
-                fraction = np.min([to_dense(call.reply.allowance) for call in calls], axis=0)
+            calls = calls[max(index - 2, 0) : index + 1]
+            calls = [call for call in calls if abs(call.sent_s - time_s) < window_s]
+            if len(calls) == 3 and not is_rogue[slice_index]:
+                fraction = compute_min_fraction(*(call.reply.allowance for call in calls))
                 total[slice_index] += fraction[state.outgoing_arc]
         excess = (total - state.policer_share)[:, state.capacity_gbps > 0].max(initial=0)
         yield excess <= TOLERANCE, time_s, f"router-{owner} passes {excess:.2%} too little"
@@ -135,17 +151,50 @@ def check_plan_identity(audit):
             yield is_held, time_s, f"router-{router} changed version {state.status.version}"
 
 
+def compute_share_fraction(allowance, share):
+    return allowance.to_dense(len(share)) / np.maximum(share, 1e-30)
+
+
+def is_inheritance_valid(audit, router, time_s, fraction, plan_fraction):
+    """Return whether ``fraction`` may replace ``plan_fraction`` in a slice without a controller.
+
+    Both are parts of the share, by arc. A router that has just returned may hold less. The sibling
+    of a failed one may hold more on its plan's arcs, up to what the slice's other routers leave.
+    """
+    topology, slice_index = audit.topology, audit.router_slice[router]
+    period, node = (time_s - MAX_INHERITANCE_S, time_s), NodeId(Role.ROUTER, router)
+    if topology.site_router_count[topology.router_site[router]] == 1:
+        return False
+    if audit.has_controller(slice_index, *period):
+        return False
+    increase = np.nan_to_num(fraction - plan_fraction)
+    if increase.max() <= TOLERANCE:
+        return audit.has_fault([node], *period)
+    siblings = set(topology.find_site_routers(topology.router_site[router])) - {router}
+    if not audit.has_fault([NodeId(Role.ROUTER, each) for each in siblings], *period):
+        return False
+    total = np.nan_to_num(fraction)
+    for other in set(np.flatnonzero(audit.router_slice == slice_index).tolist()) - {router}:
+        states = [call.reply for call in audit.list_adjacent_replies(other, time_s)]
+        if not audit.has_fault([NodeId(Role.ROUTER, other)], time_s, time_s):
+            shares = [audit.compute_usable_share(other, state) for state in states]
+            allowances = (state.allowance for state in states)
+            total += np.min(list(map(compute_share_fraction, allowances, shares)), axis=0)
+    is_increased = increase > TOLERANCE
+    return bool(
+        increase.min() >= -TOLERANCE
+        and plan_fraction[is_increased].all()
+        and total[is_increased].max() <= 1 + TOLERANCE
+    )
+
+
 def check_plan_allowances(audit):
     """2, 4: outside migrations, a version or a safe plan without heirs is one part of the share"""
     fractions, deployments = {}, {each.deployment_id: each for each in audit.deployments}
-
-    def compute_fraction(allowance, share):
-        return allowance.to_dense(len(share)) / np.maximum(share, 1e-30)
-
     for deployment_id, deployment in deployments.items():
         for router, safe in enumerate(deployment.safe_routings):
             share = deployment.share[audit.router_slice[router]]
-            fractions[router, "safe", deployment_id] = compute_fraction(safe.allowance, share)
+            fractions[router, "safe", deployment_id] = compute_share_fraction(safe.allowance, share)
     for router, time_s, state, is_delayed in audit.list_reconnection_delays():
         status, is_migrating = state.status, audit.is_migrating(time_s - POLL_TIMEOUT_S, time_s)
         if status.kind in ("plan", "safe") and len(state.allowance.arc) and not is_migrating:
@@ -155,24 +204,31 @@ def check_plan_allowances(audit):
                 status.deployment_id,
             )
             share = deployments[status.deployment_id].share[audit.router_slice[router]]
-            fraction = compute_fraction(state.allowance, apply_grants(share, status.granted_units))
+            fraction = compute_share_fraction(
+                state.allowance, apply_grants(share, status.granted_units)
+            )
             is_known = (fraction > 0) | ~is_delayed  # The delay sets an allowance to 0.
             expected = fractions.setdefault(key, np.full(len(share), np.nan))
             np.copyto(expected, fraction, where=is_known & np.isnan(expected))
             is_held = np.allclose(expected[is_known], fraction[is_known], rtol=1e-9)
             is_held = is_held or audit.may_inherit(router, time_s)
+            is_held = is_held or is_inheritance_valid(
+                audit, router, time_s, np.where(is_known, fraction, expected), expected
+            )
             yield is_held, time_s, f"router-{router} changed the allowance of version {key[1]}"
 
 
 def check_segment_lists(audit):
     """2: every segment list leads from its headend to its endpoint"""
-    tail, head = audit.topology.arc_tail.tolist(), audit.topology.arc_head.tolist()
+    tail, head = audit.topology.arc_tail, audit.topology.arc_head
     tables = {(router, state.policies): time_s for router, time_s, state in audit.list_states()}
     for (router, policies), time_s in tables.items():
-        is_held = all(
-            [router, *(head[arc] for arc in arcs[:-1])] == [tail[arc] for arc in arcs]
-            and audit.topology.router_site[head[arcs[-1]]] == endpoint
-            for endpoint, arcs, _ in list_paths(policies)
+        arc, path_offset = policies.paths.arc, policies.paths.path_offset
+        expected_tail = np.roll(head[arc], 1)
+        expected_tail[path_offset[:-1]] = router
+        endpoint = policies.endpoint[expand_offsets(policies.paths.demand_offset)]
+        is_held = np.array_equal(tail[arc], expected_tail) and np.array_equal(
+            audit.topology.router_site[head[arc[path_offset[1:] - 1]]], endpoint
         )
         yield is_held, time_s, f"router-{router} has a disconnected segment list"
 
@@ -232,7 +288,7 @@ def check_shares(audit):
     for time_s, router, fraction in audit.list_simultaneous_values(compute_fraction):
         slice_index = audit.router_slice[router]
         if not audit.has_scheduled_fault("controller_rogue", slice_index, time_s):
-            total = fraction[audit.router_slice == slice_index].sum(axis=0).max()
+            total = fraction[slice_index].max()
             yield total <= 1 + TOLERANCE, time_s, f"slice {slice_index} uses {total:.3%}"
 
 
@@ -244,29 +300,26 @@ def check_share_transfers(audit):
         share = apply_grants(min_share[audit.router_slice[router]], state.status.granted_units)
         return share * bool(len(state.allowance.arc))
 
-    for time_s, _, share in audit.list_simultaneous_values(compute_share):
-        total = sum(
-            share[audit.router_slice == index].max(axis=0) for index in set(audit.router_slice)
-        )
+    for time_s, _, share in audit.list_simultaneous_values(compute_share, np.max):
+        total = share.sum(axis=0)
         yield total.max() <= 1 + TOLERANCE, time_s, f"arc {total.argmax()} has {total.max():.3%}"
 
 
 def check_total_allowances(audit):
     """3: the simultaneous allowances of all slices that are not rogue sum to at most 1"""
-    slices, arc_count = range(len(audit.max_share)), audit.topology.arc_count
+    arc_count = audit.topology.arc_count
     for time_s, _, fraction in audit.list_simultaneous_values(
         lambda _, state: state.allowance.to_dense(arc_count)
     ):
-        is_rogue = [audit.has_scheduled_fault("controller_rogue", each, time_s) for each in slices]
-        total = fraction[~np.array(is_rogue)[audit.router_slice]].sum(axis=0)
+        total = fraction[~find_rogue_slices(audit, time_s)].sum(axis=0)
         yield total.max() <= 1 + TOLERANCE, time_s, f"arc {total.argmax()} has {total.max():.3%}"
 
 
 def check_reachable_allowances(audit):
     """3: those allowances sum to at most 1, counting only the routers that reach the arc"""
-    slices, topology = range(len(audit.max_share)), audit.topology
+    topology = audit.topology
 
-    @cache
+    @lru_cache(CACHE_SIZE)
     def find_reachable_arcs(router, down_links):
         is_live = topology.compute_arc_capacity(down_links) > 0
         return topology.find_reachable_routers([router], is_live)[topology.arc_tail]
@@ -276,8 +329,7 @@ def check_reachable_allowances(audit):
         return state.allowance.to_dense(topology.arc_count) * is_reachable
 
     for time_s, _, fraction in audit.list_simultaneous_values(compute_fraction):
-        is_rogue = [audit.has_scheduled_fault("controller_rogue", each, time_s) for each in slices]
-        total = fraction[~np.array(is_rogue)[audit.router_slice]].sum(axis=0)
+        total = fraction[~find_rogue_slices(audit, time_s)].sum(axis=0)
         yield total.max() <= 1 + TOLERANCE, time_s, f"arc {total.argmax()} has {total.max():.3%}"
 
 
@@ -315,20 +367,18 @@ def check_class_priority(audit):
 
 def compute_interactive_gain(audit, state):
     """Return the most that one interactive policy could take from lower classes on one path."""
-    policies, lower_gbps = state.policies, np.zeros(audit.topology.arc_count)
+    policies, paths = state.policies, state.policies.paths
     offered_gbps = state.offered_gbps[policies.traffic_class, policies.endpoint]
     used_fraction = np.minimum(offered_gbps / np.maximum(policies.rate_limit_gbps, 1e-30), 1)
-    paths = list(zip(policies.paths.path_demand, list_paths(policies), strict=True))
-    for policy, (_, arcs, limit_gbps) in paths:
-        if policies.traffic_class[policy] > 0:
-            lower_gbps[arcs] += limit_gbps * used_fraction[policy]
+    policy = expand_offsets(paths.demand_offset)
+    lower_fraction = used_fraction * (policies.traffic_class > 0)
+    path_gbps = compute_path_limits(policies) * lower_fraction[policy]
+    lower_gbps = compute_arc_load(audit.topology, paths, path_gbps)
     lost_gbps = (offered_gbps - policies.rate_limit_gbps) * (policies.traffic_class == 0)
-    gains_gbps = (
-        min(lost_gbps[policy], lower_gbps[arcs].min())
-        for policy, (_, arcs, _) in paths
-        if lost_gbps[policy] > 0
-    )
-    return max(gains_gbps, default=0.0)
+    if not len(policy):
+        return 0.0
+    min_lower_gbps = np.minimum.reduceat(lower_gbps[paths.arc], paths.path_offset[:-1])
+    return np.minimum(lost_gbps[policy], min_lower_gbps).max(initial=0.0)
 
 
 def check_leases(audit):

@@ -80,9 +80,9 @@ def check_frozen_paths(audit):
 
 
 def check_drains(audit):
-    """After a confirmed drain no rate limit depends on the link"""
-    for command, end_s in list_command_periods(audit, "drain --link"):
-        links = frozenset([command.target])
+    """After a confirmed drain no rate limit depends on the link, or on the group's links"""
+    for command, end_s in list_command_periods(audit, "drain --(link|group)"):
+        links = frozenset(audit.topology.group_links.get(command.target, [command.target]))
         for router, time_s, state in list_period_replies(audit.record.polls, command.end_s, end_s):
             if command.name.startswith("drain"):
                 excess = compute_excess_gbps(audit.topology, state.policies, state.allowance, links)

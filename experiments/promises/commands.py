@@ -14,21 +14,23 @@ CIRCUIT_CAPACITY_GBPS = {"circuit resize --capacity-gbps=10": 10.0, "circuit ret
 
 
 class Operator:
-    def __init__(self, directory, record, program=GELTRUN):
+    def __init__(self, directory, record, program=GELTRUN, is_forced=True):
+        """Without ``is_forced``, each command prints its prediction to standard output."""
         self._directory, self._record, self._program = directory, record, program
+        self._is_forced = is_forced
         self._cycle_s = directory.read_manifest().settings.cycle_s
 
     async def send_command(self, name, target):
         """Run ``name``, such as "drain --link", on ``target``. Return whether it is confirmed."""
         words = name.split()
         options = [words.pop()] if words[-1].startswith("--") else []
-        if words[0] in ("drain", "circuit", "migrate"):
+        if self._is_forced and words[0] in ("drain", "circuit", "migrate"):
             options.insert(0, "--force")  # The targets are random, so a change may lose traffic.
         commands, index = self._record.commands, len(self._record.commands)
         commands.append(Action(name, target, time.time(), float("inf"), "no reply"))
         process = await asyncio.create_subprocess_exec(
             *[*self._program, *words, self._directory.root, *options, str(target)],
-            stdout=asyncio.subprocess.DEVNULL,
+            stdout=asyncio.subprocess.DEVNULL if self._is_forced else None,
             stderr=asyncio.subprocess.PIPE,
         )
         try:

@@ -19,6 +19,9 @@ def compute_delivered_ratio(audit, states, time_s):
     The optimum obeys the drains of sites and routers at ``time_s``, and may use drained links.
     """
     topology, demands = audit.topology, []
+    if topology.router_count * topology.arc_count > MAX_LP_FLOWS:
+        offered_gbps = sum(state.offered_gbps.sum() for state in states.values())
+        return sum(state.delivered_gbps for state in states.values()) / max(offered_gbps, 1e-9)
     capacity_gbps = np.zeros(topology.arc_count)
     for router, state in states.items():
         capacity_gbps[state.outgoing_arc] = state.capacity_gbps
@@ -26,7 +29,7 @@ def compute_delivered_ratio(audit, states, time_s):
             traffic_class = index[0] if len(index) == 2 else TrafficClass.DEFAULT
             demands += [(router, index[-1], traffic_class, rate_gbps)] * bool(rate_gbps)
     bound_gbps = sum(demand[-1] for demand in demands)
-    if demands and topology.router_count * topology.arc_count <= MAX_LP_FLOWS:
+    if demands:
         networks = {audit.get_network(state) for state in states.values()}
         intent = audit.find_intent(time_s)
         capacity_gbps[np.isin(topology.arc_head, list(intent["router_drain"]))] = 0.0

@@ -1,17 +1,20 @@
 """What an operator's policy promises, in the form of ``checks``."""
 
-from functools import cache
+from functools import cache, lru_cache
 
 import numpy as np
 
 from experiments.promises.analysis import (
+    CACHE_SIZE,
     TOLERANCE,
     compute_limit_gbps,
+    compute_path_limits,
+    expand_offsets,
     find_down_links,
     has_recent_time,
-    list_paths,
+    sum_along_paths,
 )
-from experiments.promises.checks import follows_member_failure
+from experiments.promises.checks import find_rogue_slices, follows_member_failure
 from experiments.promises.policies import (
     compute_hard_ceilings,
     find_excluded_arcs,
@@ -42,16 +45,23 @@ def has_rules(audit, kind):
 def check_exclusions(audit):
     """No path with a rate limit, of a plan, a repair or a safe plan, has an excluded arc"""
 
+    @lru_cache(8)
+    def build_excluded_mask(network, router):
+        """Return ``is_excluded[class, endpoint, arc]``."""
+        topology = network.topology
+        is_excluded = np.zeros((len(TrafficClass), topology.site_count, topology.arc_count), bool)
+        for index in np.ndindex(is_excluded.shape[:2]):
+            is_excluded[index][list(find_excluded_arcs(network, router, *index[::-1]))] = True
+        return is_excluded
+
     @cache
     def is_permitted(network, router, policies):
-        classes = policies.policy_class[policies.paths.path_demand]
-        return all(
-            find_excluded_arcs(network, router, endpoint, traffic_class).isdisjoint(arcs)
-            for traffic_class, (endpoint, arcs, limit_gbps) in zip(
-                classes, list_paths(policies), strict=True
-            )
-            if limit_gbps > 0
-        )
+        paths = policies.paths
+        hop_path = expand_offsets(paths.path_offset)
+        policy = expand_offsets(paths.demand_offset)[hop_path]
+        index = policies.policy_class[policy], policies.endpoint[policy], paths.arc
+        is_used = compute_path_limits(policies)[hop_path] > 0
+        return not build_excluded_mask(network, router)[index][is_used].any()
 
     for router, time_s, state in audit.list_states() * has_rules(audit, "exclusions"):
         networks = list_networks(audit, time_s, state)
@@ -61,9 +71,9 @@ def check_exclusions(audit):
 
 def check_ceiling_limits(audit):
     """The simultaneous rate limits of all slices that are not rogue fit each hard ceiling"""
-    topology, slices = audit.topology, range(len(audit.max_share))
+    topology = audit.topology
 
-    @cache
+    @lru_cache(CACHE_SIZE)
     def compute_capacity(networks, down_links):
         """A circuit keeps its capacity until the command that reduces it has returned."""
         capacity_gbps = np.max([n.topology.compute_arc_capacity(down_links) for n in networks], 0)
@@ -78,8 +88,7 @@ def check_ceiling_limits(audit):
     if not has_rules(audit, "ceilings"):
         return
     for time_s, _, fraction in audit.list_simultaneous_values(compute_fraction):
-        is_rogue = [audit.has_scheduled_fault("controller_rogue", each, time_s) for each in slices]
-        total = fraction[~np.array(is_rogue)[audit.router_slice]].sum(axis=0)
+        total = fraction[~find_rogue_slices(audit, time_s)].sum(axis=0)
         description = f"arc {total.argmax()} has {total.max():.2%} of its ceiling"
         yield total.max() <= 1 + TOLERANCE, time_s, description
 
@@ -99,13 +108,18 @@ def check_latency_bounds(audit):
     """A cycle after the last fault or restriction, 75% of a pair's weight is within its bound"""
 
     @cache
+    def list_bounds_ms(network, router):
+        sites = range(network.topology.site_count)
+        return np.array([find_latency_bound_ms(network, router, site) for site in sites])
+
+    @cache
     def compute_slow_fraction(network, router, policies):
-        slow_gbps, latency_ms = np.zeros(len(policies.endpoint)), network.topology.arc_latency_ms
-        paths = zip(policies.paths.path_demand, list_paths(policies), strict=True)
-        for policy, (endpoint, arcs, limit_gbps) in paths:
-            is_slow = latency_ms[arcs].sum() > find_latency_bound_ms(network, router, endpoint)
-            if is_slow and policies.policy_class[policy] == TrafficClass.INTERACTIVE:
-                slow_gbps[policy] += limit_gbps
+        policy = expand_offsets(policies.paths.demand_offset)
+        latency_ms = sum_along_paths(policies.paths, network.topology.arc_latency_ms)
+        is_slow = latency_ms > list_bounds_ms(network, router)[policies.endpoint[policy]]
+        is_slow &= policies.policy_class[policy] == TrafficClass.INTERACTIVE
+        path_gbps = compute_path_limits(policies) * is_slow
+        slow_gbps = np.bincount(policy, path_gbps, len(policies.endpoint))
         return (slow_gbps / np.maximum(policies.rate_limit_gbps, 1e-30)).max(initial=0)
 
     cycle_s = audit.settings.cycle_s

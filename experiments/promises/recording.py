@@ -20,8 +20,8 @@ from geltrun.protocols.rpc.operations_messages import decode_operational_state
 
 POLL_TIMEOUT_S = 1.0
 GC_FREEZE_INTERVAL_S = 2.0
-INTERNED_FIELDS = ("policies", "allowance", "offered_gbps")
-UNUSED_FIELDS = ("offered_byte_count", "admitted_byte_count", "sent_byte_count")
+INTERNED_FIELDS = ("allowance", "offered_gbps", "outgoing_arc", "capacity_gbps")
+UNUSED_FIELDS = tuple(f"{name}_byte_count" for name in ("offered", "admitted", "sent", "dropped"))
 
 
 class Call(NamedTuple):
@@ -50,8 +50,13 @@ class Record:
     commands: list[Action] = field(default_factory=list)
 
 
-async def poll_cluster(directory, network, record, interval_s):
-    """Append the state of each router and controller to ``record``, forever."""
+async def poll_cluster(
+    directory, network, record, interval_s, intent_interval_s=None, node_subset=None
+):
+    """Append the state of each router and controller to ``record``, forever.
+
+    With ``node_subset`` only those nodes are polled, each at its own phase of the interval.
+    """
     connector, values = Connector.from_directory(directory, OBSERVER), {}
 
     def intern_value(value):
@@ -61,9 +66,16 @@ async def poll_cluster(directory, network, record, interval_s):
         if node.role is Role.CONTROLLER:
             return await fetch_controller_state(channel, POLL_TIMEOUT_S)
         state = await RouterClient(channel).get_state(POLL_TIMEOUT_S)
+        status, policies = state.status, state.policies
+        status = replace(
+            status,
+            advertisements=intern_value(status.advertisements),
+            granted_units=values.setdefault(status.granted_units, status.granted_units),
+        )
         return replace(
             state,
-            status=replace(state.status, advertisements=intern_value(state.status.advertisements)),
+            status=status,
+            policies=intern_value(replace(policies, paths=intern_value(policies.paths))),
             **{name: intern_value(getattr(state, name)) for name in INTERNED_FIELDS},
             **dict.fromkeys(UNUSED_FIELDS),
         )
@@ -75,7 +87,8 @@ async def poll_cluster(directory, network, record, interval_s):
         )
         return values.setdefault(state, state)
 
-    async def poll_node(node, fetch_reply, polls):
+    async def poll_node(node, fetch_reply, polls, period_s):
+        phase_s = period_s * node_subset.index(node) / len(node_subset) if node_subset else 0.0
         async with connector.open_channel(node) as channel:
             while True:
                 sent_s = time.time()
@@ -84,7 +97,7 @@ async def poll_cluster(directory, network, record, interval_s):
                 except grpc.aio.AioRpcError:
                     reply = None
                 polls[node].append(Call(sent_s, time.time(), reply))
-                await asyncio.sleep(interval_s - time.time() % interval_s)
+                await asyncio.sleep(period_s - (time.time() - phase_s) % period_s)
 
     async def freeze_objects():
         """A full garbage collection of a long record would stop all polls for seconds."""
@@ -93,11 +106,15 @@ async def poll_cluster(directory, network, record, interval_s):
             gc.collect()
             gc.freeze()
 
-    nodes = read_inventory(directory.inventory_path).list_nodes(network)
+    nodes = node_subset or read_inventory(directory.inventory_path).list_nodes(network)
     nodes = [node for node in nodes if node.role is not Role.REPLAYER]
     routers = [node for node in nodes if node.role is Role.ROUTER]
+    intent_interval_s = intent_interval_s or interval_s
     await asyncio.gather(
         freeze_objects(),
-        *(poll_node(node, fetch_state, record.polls) for node in nodes),
-        *(poll_node(node, fetch_intent, record.intent_polls) for node in routers),
+        *(poll_node(node, fetch_state, record.polls, interval_s) for node in nodes),
+        *(
+            poll_node(node, fetch_intent, record.intent_polls, intent_interval_s)
+            for node in routers
+        ),
     )
