@@ -48,6 +48,11 @@ class Audit:
             router: [call for call in record.polls[NodeId(Role.ROUTER, router)] if call.reply]
             for router in range(self.topology.router_count)
         }
+        self.poll_interval_s = max(  # of the router that is polled least often
+            np.median(np.diff([call.sent_s for call in calls] or [0, 0]))
+            for node, calls in record.polls.items()
+            if node.role is Role.ROUTER
+        )
         degree = np.bincount(self.topology.arc_tail)
         self.outages = [
             (node, call.sent_s, call.received_s)

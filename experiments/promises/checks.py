@@ -74,7 +74,7 @@ def check_policer_drops(audit):
 def check_policer_shares(audit):
     """1: a policer that drops still passes the present allowances of slices that are not rogue"""
     sent_s = {router: [call.sent_s for call in calls] for router, calls in audit.replies.items()}
-    window_s = max(1, 2.5 * np.median(np.diff(sent_s[0])))  # It has at least three polls.
+    window_s = max(1, 2.5 * audit.poll_interval_s)  # It has at least three polls.
 
     @lru_cache(CACHE_SIZE)
     def compute_min_fraction(*allowances):

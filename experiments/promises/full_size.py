@@ -5,7 +5,7 @@
     python -m experiments.promises.full_size run OUTPUT_DIRECTORY --reference
     python -m experiments.promises.full_size_checks OUTPUT_DIRECTORY
 
-Four supervisors run the nodes, on four loopback addresses. No command is forced. The reference run
+Three supervisors run the routers, leaders and standbys. No command is forced. The reference run
 has the first cycles without their controller faults. See journal/final-audit-of-0-7.md.
 """
 
@@ -29,7 +29,7 @@ from experiments.promises.commands import GELTRUN, Operator
 from experiments.promises.policies import add_tags, write_policies
 from experiments.promises.recording import Record, poll_cluster
 from geltrun.lab.generator.classes import assign_classes
-from geltrun.lab.generator.dynamics import add_shift, divide_cycles
+from geltrun.lab.generator.dynamics import add_shift
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.model.node import Role
@@ -40,12 +40,13 @@ from geltrun.ops.formats.scenario import write_scenario
 from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import RunDirectory
 
-CYCLE_S, CYCLE_COUNT, REFERENCE_CYCLE_COUNT, ROWS_PER_CYCLE = 30, 20, 7, 2
-SHIFT_PERIOD_CYCLES, SHIFT_FACTORS = 7.5, (1.3, 0.7)  # of the even and the odd slices
+CYCLE_S, CYCLE_COUNT, REFERENCE_CYCLE_COUNT = 45, 14, 4
+SHIFT_PERIOD_CYCLES, SHIFT_FACTORS = 6, (1.3, 0.7)  # of the even and the odd slices
 UNCONTROLLED_SLICE, FROZEN_SLICE, REGION_FRACTION = 0, 6, 0.07
-POLL_INTERVAL_S, INTENT_POLL_INTERVAL_S, RECORDER_COUNT = 0.8, 2.4, 3
-START_DELAY_S, COMMAND_ATTEMPT_COUNT, MIN_AVAILABLE_GIB = 60, 3, 4
-ROUTER_HOST, REGION_HOST, *CONTROLLER_HOSTS = (f"127.0.2.{index}" for index in range(1, 5))
+# Shard 0 has the controllers, and the routers that fail outside a region.
+POLL_INTERVALS_S, INTENT_POLL_INTERVAL_S = (0.4, 2.0, 2.0), 6.0  # [shard]
+START_DELAY_S, COMMAND_ATTEMPT_COUNT, MIN_AVAILABLE_GIB = 50, 3, 4
+ROUTER_HOST, *CONTROLLER_HOSTS = (f"127.0.2.{index}" for index in range(1, 4))
 
 
 def find_region(topology, longitude_sign):
@@ -83,24 +84,24 @@ def list_faults(network, seed):
 
     power_loss, hubs = FaultKind.ROUTER_POWER_LOSS, list_redundant_routers(network, 0)
     for instance in range(len(CONTROLLER_HOSTS)):
-        add_faults(FaultKind.CONTROLLER_KILL, [UNCONTROLLED_SLICE], 42, 185, instance)
-    add_faults(FaultKind.CONTROLLER_PAUSE, [1], 50, 80)
+        add_faults(FaultKind.CONTROLLER_KILL, [UNCONTROLLED_SLICE], 35, 215, instance)
+    add_faults(FaultKind.CONTROLLER_PAUSE, [1], 55, 85)
     add_faults(FaultKind.CONTROLLER_PARTITION, [2], 100, 130)
-    add_faults(FaultKind.CONTROLLER_ROGUE, [3], 120, 150)
-    add_faults(power_loss, hubs[:1], 70, 88)  # Its siblings inherit while plans are in force.
-    add_faults(power_loss, hubs[-1:], 157, 172)  # They inherit on safe plans.
+    add_faults(FaultKind.CONTROLLER_ROGUE, [3], 135, 160)
+    add_faults(power_loss, hubs[:1], 65, 83)  # Its siblings inherit while plans are in force.
+    add_faults(power_loss, hubs[-1:], 188, 203)  # They inherit on safe plans.
     cut = min(topology.group_links.values(), key=lambda links: abs(len(links) - 20))
     add_faults(FaultKind.LINK_DOWN, cut, 247, 277)
     add_faults(power_loss, list_redundant_routers(network, 5)[:1], 255, 275)
     add_faults(FaultKind.ROUTER_DISK_LOSS, draw_routers(4), 290, 293)
     add_faults(FaultKind.ROUTER_PAUSE, draw_routers(7), 305, 320)
-    add_faults(FaultKind.CONTROLLER_KILL, [4], 335, 365)
-    add_faults(FaultKind.ROUTER_RESTART, draw_routers(1, 4, FROZEN_SLICE), 338, 343)
-    add_faults(power_loss, find_region(topology, 1), 425, 455)
+    add_faults(FaultKind.CONTROLLER_KILL, [4], 330, 360)
+    add_faults(FaultKind.ROUTER_RESTART, draw_routers(1, 4, FROZEN_SLICE), 333, 338)
+    add_faults(power_loss, find_region(topology, 1), 370, 400)
     add_faults(
-        FaultKind.LINK_DOWN, find_boundary_links(topology, find_region(topology, -1)), 490, 520
+        FaultKind.LINK_DOWN, find_boundary_links(topology, find_region(topology, -1)), 455, 480
     )
-    add_faults(FaultKind.SHARE_OUTAGE, [2], 545, 575)
+    add_faults(FaultKind.SHARE_OUTAGE, [2], 540, 570)
     return tuple(faults)
 
 
@@ -116,7 +117,6 @@ def prepare_inputs(root, seed, router_count):
     site_factor = np.empty(topology.site_count)
     site_factor[topology.router_site] = np.array(SHIFT_FACTORS)[network.router_slice % 2]
     scenario = replace(scenario, traffic=replace(scenario.traffic, interval_s=float(CYCLE_S)))
-    scenario = divide_cycles(scenario, ROWS_PER_CYCLE)
     scenario = add_shift(scenario, site_factor[scenario.traffic.source], SHIFT_PERIOD_CYCLES)
     faults = list_faults(network, seed)
     scenario = replace(scenario, faults=faults, controllers_per_slice=len(CONTROLLER_HOSTS))
@@ -127,24 +127,29 @@ def prepare_inputs(root, seed, router_count):
 
 
 def write_inventory(path, network, inventory):
-    """Routers of one host use Unix sockets. Every other connection uses mutual TLS."""
-    rows, region = ["node,host,port,data_directory"], find_region(network.topology, 1)
+    """Routers use Unix sockets between each other. Controllers and clients use mutual TLS."""
+    rows = ["node,host,port,data_directory"]
     for node in list_nodes(network, len(CONTROLLER_HOSTS)):
-        host = REGION_HOST if node.role is Role.ROUTER and node.index in region else ROUTER_HOST
-        if node.role is Role.CONTROLLER:
-            host = CONTROLLER_HOSTS[node.instance]
+        host = CONTROLLER_HOSTS[node.instance] if node.role is Role.CONTROLLER else ROUTER_HOST
         rows.append(f"{node},{host},{inventory.get_entry(node).port},nodes/{node}")
     path.write_text("\n".join(rows))
 
 
 def record_nodes(directory, shard_index):
-    """Poll one shard of the nodes from 5 s before cycle 0 to the last cycle, and save them."""
+    """Poll one shard of the nodes from 10 s before cycle 0 to the last cycle, and save them."""
     manifest, network = directory.read_manifest(), read_network(directory.deployment_directory)
     nodes = [n for n in list_nodes(network, len(CONTROLLER_HOSTS)) if n.role is not Role.REPLAYER]
-    record, intervals_s = Record(is_passive=False), (POLL_INTERVAL_S, INTENT_POLL_INTERVAL_S)
-    time.sleep(max(manifest.settings.epoch_s - 5 - time.time(), 0))
+    record, intervals_s = (
+        Record(is_passive=False),
+        (POLL_INTERVALS_S[shard_index], INTENT_POLL_INTERVAL_S),
+    )
+    time.sleep(max(manifest.settings.epoch_s - 10 - time.time(), 0))
     duration_s = manifest.settings.get_cycle_start(manifest.cycle_count) - time.time()
-    shard = nodes[shard_index::RECORDER_COUNT]
+    failing_routers = {f.target for f in directory.read_faults() if f.kind.role is Role.ROUTER}
+    failing_routers -= set(find_region(network.topology, 1))
+    shard = [n for n in nodes if n.role is Role.CONTROLLER or n.index in failing_routers]
+    if shard_index:
+        shard = [n for n in nodes if n not in shard][shard_index - 1 :: len(POLL_INTERVALS_S) - 1]
     with suppress(TimeoutError):
         polls = poll_cluster(directory, network, record, *intervals_s, shard)
         asyncio.run(asyncio.wait_for(polls, duration_s))
@@ -173,18 +178,18 @@ async def send_commands(directory, network, record):
         await operator.repeat_command(f"un{name}", target)
 
     async def drain_routers():
-        for start_s, slice_index in ((212, 7), (345, 1), (530, 5)):
+        for start_s, slice_index in ((228, 7), (420, 1), (580, 5)):
             name = topology.router_names[list_redundant_routers(network, slice_index)[-1]]
             await apply_and_reverse(start_s, 15, "drain --router", name)
 
     async def change_network():
         group = min(topology.group_links, key=lambda name: abs(len(topology.group_links[name]) - 8))
         site = topology.site_names[np.argsort(np.bincount(topology.arc_head_site))[60]]
-        await apply_and_reverse(230, 25, "drain --group", group)
-        await apply_and_reverse(280, 45, "freeze --slice", FROZEN_SLICE)
-        await apply_and_reverse(370, 15, "drain --site", site)
-        await apply_and_reverse(460, 30, "drain --link", 7)
-        await asyncio.sleep(epoch_s + 550 - time.time())
+        await apply_and_reverse(235, 20, "drain --group", group)
+        await apply_and_reverse(285, 70, "freeze --slice", FROZEN_SLICE)
+        await apply_and_reverse(430, 15, "drain --site", site)
+        await apply_and_reverse(495, 15, "drain --link", 7)
+        await asyncio.sleep(epoch_s + 575 - time.time())
         await send_with_retries("circuit resize --capacity-gbps=10", 20)
 
     await asyncio.gather(drain_routers(), change_network())
@@ -223,13 +228,13 @@ def run_cluster(root, is_reference):
         command += [f"--cycles={REFERENCE_CYCLE_COUNT if is_reference else CYCLE_COUNT}"]
         for words in ([*command, f"--start-delay={START_DELAY_S}"], ["certify", name, "authority"]):
             subprocess.run([*GELTRUN, *words], cwd=root, check=True, stdout=subprocess.DEVNULL)
-        for host in (ROUTER_HOST, REGION_HOST, *CONTROLLER_HOSTS):
+        for host in (ROUTER_HOST, *CONTROLLER_HOSTS):
             command = [*GELTRUN, "start", directory.root, f"--host={host}"]
             supervisor = stack.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL))
             stack.callback(supervisor.terminate)
         recorders = [
             context.Process(target=record_nodes, args=(directory, index), daemon=True)
-            for index in range(RECORDER_COUNT)
+            for index in range(len(POLL_INTERVALS_S))
         ]
         for recorder in recorders:
             recorder.start()
@@ -244,7 +249,7 @@ def main():
     parser.add_argument("step", choices=("prepare", "run"))
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--seed", type=int, default=7101)
-    parser.add_argument("--routers", type=int, default=260)
+    parser.add_argument("--routers", type=int, default=230)
     parser.add_argument("--reference", action="store_true", help="without controller faults")
     arguments = parser.parse_args()
     root = arguments.output_directory.resolve()

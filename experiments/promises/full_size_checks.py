@@ -21,7 +21,6 @@ from experiments.promises.analysis import Audit, compute_live_capacity
 from experiments.promises.full_size import (
     CYCLE_S,
     REFERENCE_CYCLE_COUNT,
-    ROWS_PER_CYCLE,
     UNCONTROLLED_SLICE,
 )
 from experiments.promises.recording import Action, Record
@@ -88,7 +87,7 @@ def compute_connected_gbps(audit, traffic, time_s):
     is_member = np.zeros((topology.site_count, topology.router_count))
     is_member[topology.router_site, component] = 1
     is_connected = (is_member @ is_member.T)[traffic.source, traffic.target] > 0
-    row = int((time_s - audit.settings.epoch_s) * ROWS_PER_CYCLE / CYCLE_S)
+    row = int((time_s - audit.settings.epoch_s) / CYCLE_S)
     site_slice = np.empty(topology.site_count, int)
     site_slice[topology.router_site] = audit.router_slice
     return np.bincount(site_slice[traffic.source], traffic.rate_gbps[row] * is_connected)

@@ -240,9 +240,9 @@ def compute_delivered_fraction(audit, time_s):
     """Return the delivered traffic over the optimum among the routers that reply at ``time_s``."""
     states = {
         router: call.reply
-        for router, calls in audit.replies.items()
-        for call in calls
-        if 0 <= time_s - call.received_s < 1
+        for router in audit.replies
+        for call in audit.list_adjacent_replies(router, time_s)
+        if 0 <= time_s - call.received_s < max(1, 1.5 * audit.poll_interval_s)
     }
     return compute_delivered_ratio(audit, states, time_s)
 

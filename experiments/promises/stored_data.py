@@ -20,6 +20,7 @@ from collections import Counter
 from pathlib import Path
 
 from experiments.promises.commands import GELTRUN
+from geltrun.storage.deployment import read_network
 
 VALUES_SCRIPT = Path(__file__).with_name("stored_values.py")
 CYCLE_COUNT, CYCLE_S = 12, 6
@@ -30,8 +31,8 @@ READING_COMMANDS = [
     "status copy",
     "status copy --json",
     "events copy",
-    "show copy router frankfurt",
-    "show copy demand frankfurt london",
+    "show copy router {router}",
+    "show copy demand {router} london",
     "show copy policy",
     "web copy --output page.html",
     "plan copy/scenario --deployment copy/deployment",
@@ -119,7 +120,12 @@ def check_run(root):
     differences = Counter(re.sub(r"-\d+", "-N", each) for each in list_differences(old, new))
     for difference, count in differences.items():
         print(f"{count} times: {difference}")
-    failure_count = len(differences) + sum(map(bool, map(run_new, READING_COMMANDS)))
+    topology = read_network(root / "copy/deployment").topology
+    router_index = topology.find_site_routers(topology.get_site_index("frankfurt"))[0]
+    commands = (
+        each.format(router=topology.router_names[router_index]) for each in READING_COMMANDS
+    )
+    failure_count = len(differences) + sum(map(bool, map(run_new, commands)))
     failure_count += run_new("report copy --workers 1") > 1
     old, new = (json.loads((root / name / "report.json").read_text()) for name in ("run", "copy"))
     for key in REPORT_KEYS:
