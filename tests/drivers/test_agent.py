@@ -2,10 +2,12 @@
 
 import asyncio
 import math
+import os
 import time
 from contextlib import asynccontextmanager
 from dataclasses import replace
 from itertools import count, groupby
+from pathlib import Path
 from unittest.mock import Mock
 
 import numpy as np
@@ -257,6 +259,7 @@ async def run_adapter(run_driver, report_timeout_s):
     """Yield a driver whose ``run`` is ``run_driver``, while an adapter calls it."""
     driver = Mock(config=DEPLOYMENT.build_router_config(0), report_timeout_s=report_timeout_s)
     driver.context.settings, driver.run = ClusterSettings(), Mock(side_effect=run_driver)
+    driver.context.data_directory = Path(os.devnull)
     adapter = driver_adapter.DriverAdapter(driver, Mock(), Mock(), Mock())
     async with asyncio.TaskGroup() as tasks:
         task = tasks.create_task(adapter.run_forever())

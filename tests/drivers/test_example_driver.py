@@ -121,7 +121,8 @@ def test_the_admitted_counter_follows_the_rate_limits():
 
 def test_the_capacities_follow_a_migration_and_the_loads_are_unknown(tmp_path, monkeypatch):
     write_device(tmp_path, monkeypatch)
-    driver = ExampleDriver(SimpleNamespace(settings=ClusterSettings()), CONFIG)
+    context = SimpleNamespace(settings=ClusterSettings(), data_directory=tmp_path)
+    driver = ExampleDriver(context, CONFIG)
     links = [(0, 1, 400, 1), (1, 3, 100, 1), (0, 2, 100, 1), (2, 3, 100, 1), (0, 3, 70, 1)]
     network = replace(CONFIG.network, topology=build_topology(links))
     config = replace(CONFIG, network=network, policer_share=np.ones((2, 3)))

@@ -1,6 +1,9 @@
 """The rates that an agent derives from a device that caches its counters."""
 
+import asyncio
+import os
 from dataclasses import replace
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -16,11 +19,17 @@ from geltrun.router.driver_adapter import DriverAdapter
 from tests.router.loopback_cluster import DEPLOYMENT
 
 RATE_GBPS = np.array([0.0, 10, 30, 20])
+NO_DIRECTORY = Path(os.devnull)
+
+
+def build_context(declared_period_s, data_directory=NO_DIRECTORY):
+    settings = ClusterSettings(gnmi_cache_s=declared_period_s)
+    return SimpleNamespace(settings=settings, data_directory=data_directory)
 
 
 def list_rates(count_gigabits, declared_period_s, poll_s, duration_s, gap_s=(0, 0)):
     """Return the times of the short readings, and their rates. ``gap_s`` has no polls."""
-    context = SimpleNamespace(settings=ClusterSettings(gnmi_cache_s=declared_period_s))
+    context = build_context(declared_period_s)
     listener, driver = Mock(), Mock(context=context, config=DEPLOYMENT.build_router_config(0))
     driver.report_timeout_s = Driver.report_timeout_s
     adapter = DriverAdapter(driver, listener, Mock(), Mock())
@@ -123,10 +132,10 @@ def test_uneven_polls_never_count_two_refreshes_as_one(seed):
     assert np.allclose(rate_gbps, RATE_GBPS, rtol=0.3)
 
 
-def list_reported_rates(byte_counts, declared_period_s):
+def list_reported_rates(byte_counts, declared_period_s, data_directory=NO_DIRECTORY):
     """Return the ``offered_gbps`` that an agent reports after each poll, which takes 0.1 s."""
     config, rates_gbps = DEPLOYMENT.build_router_config(0), []
-    context = SimpleNamespace(settings=ClusterSettings(gnmi_cache_s=declared_period_s))
+    context = build_context(declared_period_s, data_directory)
     driver = Mock(context=context, config=config, report_timeout_s=Driver.report_timeout_s)
     adapter = DriverAdapter(driver, Mock(), Mock(), Mock())
     for index, byte_count in enumerate(map(np.uint64, byte_counts)):
@@ -147,3 +156,53 @@ def test_the_first_refresh_of_a_declared_cache_makes_its_rates_unknown():
     rate_gbps = list_reported_rates(([0, 0, 0, 10**9 * (index > 20)] for index in range(60)), 30.0)
     assert (rate_gbps[:20] == 0).all()
     assert np.isnan(rate_gbps[21:]).all()
+
+
+@pytest.mark.parametrize("is_cleared", [False, True])
+@pytest.mark.parametrize("extra_at_s", [20.1, 25.0, 29.0, 29.9])
+def test_a_refresh_outside_the_schedule_changes_no_rate(extra_at_s, is_cleared):
+    meter = CachedCounterMeter(0.0)
+    for step in range(900):
+        time_s, is_after = step / 10, step >= round(10 * extra_at_s)
+        counted_s = max(step // 100 * 10.0, is_after * extra_at_s) + 1e3
+        counted_s -= (extra_at_s + 1e3) * (is_cleared and is_after)
+        byte_count = (RATE_GBPS * counted_s * BYTES_PER_GIGABIT).astype(np.uint64)
+        rate_gbps = meter.measure_rates(byte_count, time_s)
+        if time_s >= 20:
+            assert rate_gbps == pytest.approx(RATE_GBPS, rel=0.06), time_s
+
+
+def test_a_live_device_that_starts_to_cache_has_its_rates_again():
+    polls = ((step / 10 - 15, step / 10 if step < 100 else step // 20 * 2) for step in range(600))
+    assert np.allclose(list_metered_rates(polls), RATE_GBPS, rtol=0.06)
+
+
+def test_rare_packets_revive_no_stopped_rate():
+    def count_gigabits(time_s):
+        return RATE_GBPS * min(time_s, 5) + np.array([1e-5, 0, 0, 0]) * (time_s // 10)
+
+    time_s, rate_gbps = list_rates(count_gigabits, 0.0, 0.1, 100)
+    assert not rate_gbps[time_s > 5.7, 1:].any()
+
+
+def test_an_undeclared_cache_is_not_idle_after_a_restart(tmp_path):
+    async def run_first_agent():
+        config, context = DEPLOYMENT.build_router_config(0), build_context(0.0, tmp_path)
+        driver = Mock(context=context, config=config, report_timeout_s=Driver.report_timeout_s)
+        driver.run = lambda listener: asyncio.Event().wait()
+        adapter = DriverAdapter(driver, Mock(), Mock(), Mock())
+        task = asyncio.create_task(adapter.run_forever())
+        for index, byte_count in enumerate(byte_counts):
+            adapter.receive_counters(np.uint64(byte_count), index / 10)
+        async with asyncio.timeout(20):
+            while not any(path.read_text() for path in tmp_path.iterdir()):
+                await asyncio.sleep(0.01)
+        task.cancel()
+
+    byte_counts = [RATE_GBPS * BYTES_PER_GIGABIT * (1 + index // 30) * 3 for index in range(100)]
+    asyncio.run(run_first_agent())
+    rate_gbps = list_reported_rates(byte_counts, 0.0, tmp_path)
+    assert np.isnan(rate_gbps[:60]).all()
+    assert np.allclose(rate_gbps[70:], RATE_GBPS)
+    idle_gbps = list_reported_rates([byte_counts[0]] * 100, 0.0, tmp_path)
+    assert (idle_gbps[70:] == 0).all()

@@ -1,9 +1,10 @@
 """Derives the offered rates of a device that caches its counters. No I/O.
 
 Between two refreshes such a counter looks idle, and a refresh looks like a burst. So each rate is
-measured between changes of its counter, and holds until the next is overdue. A device is *live*
-once any counter has changed in two successive polls. A change during a *gap* in the polls has no
-known time, so it gives neither a period nor a rate.
+measured between changes of its counter, and holds until the next is overdue. The *period* is the
+median of a counter's recent intervals, for the counter that changes most often. A device is *live*
+while a counter changes in successive polls. A change during a *gap* in the polls has no known time,
+so it gives neither a period nor a rate.
 """
 
 import math
@@ -12,7 +13,7 @@ from statistics import median_low
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.traffic import BYTES_PER_GIGABIT
 from geltrun.router.counter_refreshes import MAX_REFRESH_INTERVAL_S
 
@@ -22,12 +23,17 @@ MAX_POLL_RATIO = 2.5  # a poll interval above this multiple of the median is a g
 # That median is of the polls with a change, since each refresh can delay its poll. The first polls
 # count in any case, so that early gaps do not set it.
 RECENT_POLL_COUNT, FIRST_POLL_COUNT = 15, 3
+RECENT_INTERVAL_COUNT = 5  # of each counter; one refresh outside the schedule shortens two
 
 
 class CachedCounterMeter:
-    def __init__(self, declared_period_s: float) -> None:
-        """``declared_period_s`` is the greatest age of a counter's value, or 0 if it is unknown."""
+    def __init__(self, declared_period_s: float, previous_period_s: float = 0.0) -> None:
+        """``declared_period_s`` is the greatest age of a counter's value, or 0 if it is unknown.
+
+        ``previous_period_s`` is the last ``cache_period_s`` of the agent's previous process.
+        """
         self._declared_period_s = declared_period_s
+        self.cache_period_s = previous_period_s  # the last one measured; 0 if the device is live
         self._is_live = False
         self._poll_intervals_s = deque[float](maxlen=RECENT_POLL_COUNT)
         self._reset_counters(np.zeros(0, np.uint64), math.inf)
@@ -35,7 +41,10 @@ class CachedCounterMeter:
     def _reset_counters(self, byte_count: IntArray, now_s: float) -> None:
         self._byte_count: IntArray = byte_count.copy()
         self._started_at_s = self._polled_at_s = now_s
-        self._period_s = math.inf  # the shortest time between two changes of one counter
+        self._period_s = math.inf
+        # [..., recent interval], between changes, and whether those were in successive polls
+        self._intervals_s = np.full((*byte_count.shape, RECENT_INTERVAL_COUNT), np.inf)
+        self._is_successive = np.zeros(self._intervals_s.shape, bool)
         self._changed_at_s = np.full(byte_count.shape, -np.inf)
         self._change_poll_s = np.zeros(byte_count.shape)  # the poll interval of each last change
         # The start of each counter's next span, and the bytes and the duration of its last one.
@@ -43,18 +52,23 @@ class CachedCounterMeter:
         self._start_s = np.full(byte_count.shape, -np.inf)
         self._span_bytes, self._span_s = np.zeros((2, *byte_count.shape))
 
+    @property
+    def expected_period_s(self) -> float:
+        """It is 0 if nothing suggests that the device caches its counters."""
+        return self._declared_period_s or self.cache_period_s
+
     def measure_rates(self, byte_count: IntArray, now_s: float) -> FloatArray | None:
         """Take every poll. Return Gbps, with NaN where unknown; None if the device is live."""
         if byte_count.shape != self._byte_count.shape or now_s < self._polled_at_s:
             self._reset_counters(byte_count, now_s)
-        elif now_s > self._polled_at_s and not self._is_live:
+        elif now_s > self._polled_at_s:
             self._record_changes(byte_count, now_s)
         if self._is_live:
             return None
         if self._period_s == math.inf:
             # Rates for only the counters that were refreshed first would make the others look idle.
-            max_period_s = self._declared_period_s or MAX_REFRESH_INTERVAL_S
-            first_at_s = self._started_at_s if self._declared_period_s else -math.inf
+            max_period_s = self.expected_period_s or MAX_REFRESH_INTERVAL_S
+            first_at_s = self._started_at_s if self.expected_period_s else -math.inf
             unchanged_s = now_s - self._changed_at_s.max(initial=first_at_s)
             is_idle = unchanged_s > IDLE_PERIOD_COUNT * max_period_s
             return np.full(byte_count.shape, 0.0 if is_idle else np.nan)
@@ -69,10 +83,10 @@ class CachedCounterMeter:
             self._poll_intervals_s.append(poll_s)
         max_poll_s = MAX_POLL_RATIO * median_low(self._poll_intervals_s)
         is_dated, follows_gap = has_grown & (poll_s <= max_poll_s), self._change_poll_s > max_poll_s
-        shortest_s = float(interval_s[is_dated & ~follows_gap].min(initial=math.inf))
-        self._period_s = min(self._period_s, shortest_s)
-        # A cache whose period is close to the polling interval also changes in most polls.
-        self._is_live = shortest_s <= poll_s and not 0 < self._declared_period_s <= 2 * poll_s
+        if (has_interval := is_dated & ~follows_gap & np.isfinite(interval_s)).any():
+            # A longer period must not return its last rate to a counter that is already idle.
+            self._span_bytes[interval_s > self._get_idle_time()] = 0.0
+            self._record_intervals(has_interval, interval_s, poll_s, max_poll_s)
         is_resumed = is_dated & (follows_gap | (interval_s >= self._get_idle_time()))
         span_s = now_s - self._start_s
         is_measured = is_dated & (is_resumed | (span_s >= MIN_SPAN_POLLS * poll_s))
@@ -85,6 +99,24 @@ class CachedCounterMeter:
         has_changed = has_grown | is_reset
         self._changed_at_s[has_changed], self._change_poll_s[has_changed] = now_s, poll_s
         self._byte_count, self._polled_at_s = byte_count.copy(), now_s
+
+    def _record_intervals(
+        self, has_interval: BoolArray, interval_s: FloatArray, poll_s: float, max_poll_s: float
+    ) -> None:
+        """``interval_s`` is the time since each counter's previous change."""
+        new_s = interval_s[has_interval]
+        for recent, value in (self._intervals_s, new_s), (self._is_successive, new_s <= poll_s):
+            recent[has_interval] = np.column_stack([recent[has_interval][:, 1:], value])
+        # The intervals of a counter that has stopped say nothing about the present.
+        is_current = interval_s <= new_s.max()
+        intervals_s = np.sort(self._intervals_s[is_current])
+        middle = np.isfinite(intervals_s).sum(axis=1, keepdims=True) // 2
+        self._period_s = float(np.take_along_axis(intervals_s, middle, axis=1).min())
+        # A cache whose period is close to the polling interval also changes in most polls.
+        can_be_live = self._period_s <= max_poll_s and not 0 < self._declared_period_s <= 2 * poll_s
+        has_successive_changes = bool(self._is_successive[is_current].any())
+        self._is_live = has_successive_changes and (self._is_live or can_be_live)
+        self.cache_period_s = 0.0 if self._is_live else min(self._period_s, MAX_REFRESH_INTERVAL_S)
 
     def _get_idle_time(self) -> float:
         return IDLE_PERIOD_COUNT * max(self._period_s, self._declared_period_s)

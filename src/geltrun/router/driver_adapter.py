@@ -5,7 +5,9 @@ import logging
 import math
 import time
 from collections.abc import Callable, Collection, Coroutine
+from contextlib import suppress
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 
@@ -17,6 +19,7 @@ from geltrun.model.flows import TrafficReading
 from geltrun.model.traffic import SHORT_READING_S
 from geltrun.router.cached_counters import CachedCounterMeter
 from geltrun.router.counter_meter import CounterMeter
+from geltrun.router.counter_refreshes import MAX_REFRESH_INTERVAL_S
 from geltrun.router.driver import DataPlaneListener, Driver
 
 RESTART_DELAY_S = 1.0  # of ``Driver.run``
@@ -24,6 +27,8 @@ RESTART_DELAY_S = 1.0  # of ``Driver.run``
 MAX_REPORT_DELAY_S = 2.0
 TIMEOUT_STEP_COUNT = 16  # in which ``Driver.report_timeout_s`` is counted
 MAX_TIMEOUT_FACTOR = 6  # up to which it grows for a slow ``run``
+CACHE_PERIOD_FILE_NAME = "counter-cache-seconds"
+CACHE_PERIOD_STORE_INTERVAL_S, CACHE_PERIOD_TOLERANCE = 1.0, 0.25
 _DEMAND_FIELDS = "offered_gbps", "offered_byte_count", "admitted_byte_count"
 
 logger = logging.getLogger(__name__)
@@ -48,7 +53,10 @@ class DriverAdapter:
         self._meters_rates = False  # the driver does, so it need only report changes
         self._short_meter = CounterMeter(SHORT_READING_S)
         self._meter = CounterMeter(driver.context.settings.share_reading_interval_s)
-        self._cached_meter = CachedCounterMeter(driver.context.settings.gnmi_cache_s)
+        self._period_path = driver.context.data_directory / CACHE_PERIOD_FILE_NAME
+        self._cached_meter = CachedCounterMeter(
+            driver.context.settings.gnmi_cache_s, _read_cache_period(self._period_path)
+        )
         self._has_reading = False
         self._has_rates = False  # ``_offered_gbps`` is a measurement
         self._has_zero_counters = False  # at the last report
@@ -59,6 +67,7 @@ class DriverAdapter:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._apply_states())
             tasks.create_task(self._run_driver())
+            tasks.create_task(self._store_cache_periods())
 
     def set_conditions(self, offered_gbps: FloatArray, failed_links: Collection[int]) -> None:
         self._offered_gbps, self._has_rates = offered_gbps, True
@@ -98,7 +107,7 @@ class DriverAdapter:
         )
         self._offered_gbps = np.where(np.isnan(rate_gbps), last_gbps, rate_gbps)
         # The first refresh of an undeclared cache cannot be told from one packet on an idle device.
-        self._has_rates = self._has_reading or not self._driver.context.settings.gnmi_cache_s
+        self._has_rates = self._has_reading or not self._cached_meter.expected_period_s
         if self._failed_links is not None:
             self._listener.set_conditions(self._offered_gbps, self._failed_links)
 
@@ -145,6 +154,17 @@ class DriverAdapter:
         self._meters_rates, self._report_error = meters_rates, ""
         self._extend_report_timeout(self._silent_s)
         self._silent_s = -math.inf if meters_rates else 0.0
+
+    async def _store_cache_periods(self) -> None:
+        """Until its first refresh, the next process could not tell a cache from an idle device."""
+        stored_s = _read_cache_period(self._period_path)
+        while True:
+            await asyncio.sleep(CACHE_PERIOD_STORE_INTERVAL_S)
+            period_s = self._cached_meter.cache_period_s
+            if not math.isclose(period_s, stored_s, rel_tol=CACHE_PERIOD_TOLERANCE):
+                with suppress(OSError):
+                    await asyncio.to_thread(self._period_path.write_text, str(period_s))
+                    stored_s = period_s
 
     async def _apply_states(self) -> None:
         last_error = ""
@@ -193,6 +213,14 @@ class DriverAdapter:
     def _extend_report_timeout(self, silent_s: float) -> None:
         timeout_s = self._driver.report_timeout_s
         self._report_timeout_s = min(max(2 * silent_s, timeout_s), MAX_TIMEOUT_FACTOR * timeout_s)
+
+
+def _read_cache_period(path: Path) -> float:
+    """Return 0 if the file is missing or invalid."""
+    with suppress(OSError, ValueError):
+        if 0 < (period_s := float(path.read_text())) <= MAX_REFRESH_INTERVAL_S:
+            return period_s
+    return 0.0
 
 
 def _match_classes(measurements: Measurements) -> Measurements:
