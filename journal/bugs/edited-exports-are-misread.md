@@ -9,7 +9,7 @@ fix, in `tests/ops/formats/test_edited_files.py` unless another is named.
 | `Rate (100 Mbps)` was Mbps, because only the last word counted. | A power of ten before the unit requires `--traffic-unit`. It could be a factor or a port's speed. |
 | Cumulative counters with under 10 increases were bytes per bin. | One increase suffices for the refusal if a rate would exceed all links together. |
 | `#A,B,100` made a site `#A`. | Such a row is left out, unless `#` may be part of a name. |
-| Sites `2` and `2.0`, and groups `Duct-A` and `duct-a`, were two. | The importer merges them. A stored scenario is read literally. |
+| Sites `2` and `2.0`, and groups `Duct-A` and `duct-a`, were two. | The importer merges them. A stored scenario's sites are read literally. |
 | networkx merged parallel GraphML edges with equal keys. | Each edge ID becomes a unique key. |
 | `--fail-link 1` could mean another link than the user counted. | `plan` names the link in its text. The index keeps its meaning, which other commands share. |
 | `shadow` compared topologies by index, so it refused reordered rows. | It renumbers the export first (`tests/shadow/test_restarts.py`). |

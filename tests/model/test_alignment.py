@@ -44,6 +44,13 @@ def test_circuit_keeps_the_id_that_was_deployed_as_a_float():
     assert (topology.circuit_ids, topology.retired_links) == ({0: "7.0", 1: "8.0", 2: "9"}, set())
 
 
+def test_circuit_keeps_the_id_that_was_deployed_as_an_integer():
+    deployed = build_export("abc", ("ab", 10, "7"), ("bc", 30, "8"))
+    export = build_export("abc", ("bc", 30, "8.0"), ("ab", 20, "7.0"), ("ac", 10, "9"))
+    topology = Alignment.from_topologies(deployed, export).topology
+    assert (topology.circuit_ids, topology.retired_links) == ({0: "7", 1: "8", 2: "9"}, set())
+
+
 def test_circuits_keep_their_rows_and_directions():
     faults = Fault(FaultKind.LINK_DOWN, 1, 0), Fault(FaultKind.ROUTER_RESTART, 3, 0)
     aligned = align_scenario(DEPLOYED, build_scenario(EXPORT, faults))

@@ -93,12 +93,13 @@ def _check_routers(deployed: Topology, export: Topology) -> None:
 
 
 def _respell_circuit_ids(deployed: Topology, export: Topology) -> Topology:
-    """``import`` reads "7.0" as "7", but a deployment can have the ID as pandas wrote it."""
+    """pandas writes the ID "7" as "7.0". Whether ``import`` keeps that depends on other rows."""
     absent_ids = deployed.circuit_links.keys() - export.circuit_links.keys()
     circuit_ids = {
-        link: f"{name}.0"
+        link: spelling
         for name, link in export.circuit_links.items()
-        if name.isdecimal() and f"{name}.0" in absent_ids and name not in deployed.circuit_links
+        if (number := name.removesuffix(".0")).isdecimal() and name not in deployed.circuit_links
+        for spelling in absent_ids & {number, f"{number}.0"}
     }
     if not circuit_ids:
         return export

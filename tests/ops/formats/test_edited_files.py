@@ -157,12 +157,19 @@ def test_spellings_of_a_group_are_merged(import_links):
     assert topology.group_links == {"20": (0, 1), "Duct-A": (0, 1)}
 
 
-def test_a_stored_topology_is_read_literally(tmp_path):
+@pytest.mark.parametrize("spelling", ["old duct\u200b", "old  duct", "old du\xadct"])
+def test_an_invisible_difference_splits_no_group_or_tag(import_links, spelling):
+    text = f"{HEADER},srlg,tags\nA,B,1,old duct,old duct\nB,C,1,{spelling},{spelling}"
+    topology = import_links(text)
+    assert topology.group_links == topology.link_tags == {"old duct": (0, 1)}
+
+
+def test_a_stored_topology_has_literal_sites_and_one_spelling_of_a_group(tmp_path):
     (tmp_path / "sites.csv").write_text("site\n2\n2.0\n#2")
     (tmp_path / "links.csv").write_text(f"{HEADER},latency_ms,srlg\n2,2.0,1,1,a\n#2,2,1,1,A")
     topology = read_topology(tmp_path)
     assert topology.site_names == ("2", "2.0", "#2")
-    assert topology.group_links == {"a": (0,), "A": (1,)}
+    assert topology.group_links == {"a": (0, 1)}
 
 
 @pytest.mark.parametrize("attributes", [("", 'id="0"'), ('id="e"', 'id="e"')])

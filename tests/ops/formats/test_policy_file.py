@@ -117,7 +117,6 @@ def test_tags_that_a_space_joins_are_reported(scenario, caplog):
         ("plan", "sub-sea", True),
         ("plan", "owned/subsea", True),
         ("plan", "'subsea'", True),
-        ("plan", "subsea\u200b", True),
         ("plan", "subsea2", False),
         ("plan", "non-subsea", False),
     ],

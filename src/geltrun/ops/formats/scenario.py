@@ -28,7 +28,7 @@ from geltrun.model.scenario import (
     TelemetrySettings,
 )
 from geltrun.model.topology import Topology
-from geltrun.ops.formats.table import normalize_cell, read_text
+from geltrun.ops.formats.table import fold_spelling, normalize_cell, read_text
 from geltrun.ops.formats.toml_files import build_integer_type, convert_table, read_toml
 from geltrun.ops.formats.topology_csv import ROUTERS_FILE_NAME, read_topology, write_topology
 from geltrun.ops.formats.traffic_npz import read_traffic, write_traffic
@@ -261,7 +261,8 @@ def _find_targets(location: str, topology: Topology, key: str, value: int | str)
         return [topology.get_router_index(name)]
     try:
         if key == "srlg":
-            return list(topology.get_group_links(name))
+            spellings = {fold_spelling(each): each for each in topology.group_links}
+            return list(topology.get_group_links(spellings.get(fold_spelling(name), name)))
         return [topology.get_link_index(name)]
     except InputError as error:
         raise InputError(f"{location}: {error}") from error

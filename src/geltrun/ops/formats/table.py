@@ -148,14 +148,17 @@ def normalize_cell(text: str, column: str = "") -> str:
 
 
 def fold_spelling(name: str) -> str:
-    """Return one key for names that differ only in case, width or a final "." or ".0"."""
-    return strip_zero_fraction(normalize("NFKC", name).casefold().rstrip("."))
+    """Return one key for names that differ only in case, width, a final "." or ".0", repeated
+    spaces or invisible characters.
+    """
+    if not name.isascii():
+        name = normalize("NFKC", "".join(each for each in name if category(each) != "Cf"))
+    return strip_zero_fraction(" ".join(name.casefold().split()).rstrip("."))
 
 
 def record_spelling(spellings: dict[str, str], row: Row, column: str, name: str) -> None:
     """Add ``name`` to ``spellings``, by folded spelling. A second spelling would split it."""
-    visible_name = "".join(each for each in name if category(each) != "Cf")
-    spelling = spellings.setdefault(" ".join(fold_spelling(visible_name).split()), name)
+    spelling = spellings.setdefault(fold_spelling(name), name)
     if spelling != name:
         raise row.build_error(column, f"{spelling!r}, as in an earlier row")
 

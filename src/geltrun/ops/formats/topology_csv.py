@@ -176,6 +176,23 @@ def read_routers(path: Path, site_rows: Sequence[Row]) -> Routers:
     return Routers(tuple(router_site), np.array(list(router_site.values()), np.int32))
 
 
+def _merge_group_spellings(path: Path, links: Sequence[Link]) -> list[Link]:
+    """Give each shared-risk group its first spelling. Two would hide the failure of the whole."""
+    spellings: dict[str, str] = {}
+    new_names = {
+        name: spellings.setdefault(fold_spelling(name), name)
+        for link in links
+        for name in link.groups
+    }
+    if variants := [name for name, new_name in new_names.items() if name != new_name]:
+        message = "%s: the shared-risk groups %s are merged with their earlier spellings"
+        logger.warning(message, path, format_names(variants))
+    return [
+        link._replace(groups=tuple(dict.fromkeys(new_names[name] for name in link.groups)))
+        for link in links
+    ]
+
+
 def build_topology(
     origin: Path, sites: Sequence[Site], links: Sequence[Link], routers: Routers | UnsetType = UNSET
 ) -> Topology:
@@ -183,6 +200,7 @@ def build_topology(
     names = [site.name for site in sites] if routers is UNSET else routers.names
     limits.check_count(origin, "sites", len(sites), 1, limits.MAX_SITE_COUNT)
     limits.check_count(origin, "links", len(links), 0, limits.MAX_LINK_COUNT)
+    links = _merge_group_spellings(origin, links)
     circuit_links: dict[str, int] = {}
     for index, link in enumerate(links):
         for capacity_gbps in link.capacity_gbps, link.reverse_capacity_gbps:

@@ -122,7 +122,7 @@ def import_topology_rows(
         logger.warning("%s: the sites keep this file's order, to which its demands refer", path)
         order = dict.fromkeys([*node_index.values(), *range(len(sites))])
         sites, node_index = [sites[index] for index in order], index_names(node_index)
-    links = _merge_group_spellings(path, _convert_edges(path, edges, node_index, options))
+    links = _convert_edges(path, edges, node_index, options)
     is_directed = options.is_directed
     if is_directed is None:
         is_directed = graph.is_directed or _infer_directed(path, graph, edges, links)
@@ -171,23 +171,6 @@ def _merge_numbered_sites(edges: list[Row], listed_names: set[str]) -> list[Row]
     return [
         replace(edge, cells={**edge.cells, **{c: new_names[edge.get_text(c)] for c in END_COLUMNS}})
         for edge in edges
-    ]
-
-
-def _merge_group_spellings(path: Path, links: list[Link]) -> list[Link]:
-    """Give each shared-risk group its first spelling. Two would hide the failure of the whole."""
-    spellings: dict[str, str] = {}
-    new_names = {
-        name: spellings.setdefault(fold_spelling(name), name)
-        for link in links
-        for name in link.groups
-    }
-    if variants := [name for name, new_name in new_names.items() if name != new_name]:
-        message = "%s: the shared-risk groups %s are merged with their earlier spellings"
-        logger.warning(message, path, format_names(variants))
-    return [
-        link._replace(groups=tuple(dict.fromkeys(new_names[name] for name in link.groups)))
-        for link in links
     ]
 
 
