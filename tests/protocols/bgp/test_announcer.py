@@ -408,3 +408,39 @@ def test_the_api_of_another_version_is_named_once(monkeypatch, caplog):
     # The mock server logs a call that its stop cancels.
     [record] = [each for each in caplog.records if not each.name.startswith("grpc.")]
     assert "run GoBGP 3, because GoBGP 2 and 4" in record.message
+
+
+@pytest.mark.parametrize("kind", [ForwardingKind.SAFE, ForwardingKind.EMPTY])
+@pytest.mark.parametrize("is_drained_first", [False, True])
+@pytest.mark.parametrize("drains_router", [False, True])
+def test_the_plan_that_a_router_has_lost_avoids_every_drain(
+    daemons, kind, is_drained_first, drains_router
+):
+    links, routers = map(frozenset, ([], [2]) if drains_router else ([0], []))
+    announcer = Announcer([0], 0.0, topology=TRIANGLE)
+    announcer.record_acknowledged(build_plan(0, 1, SPLIT_TABLE))
+    drain = LinkState(frozenset(), links, routers), Intent(links, routers)
+    if is_drained_first:
+        announcer.set_link_state(*drain)
+    send_changes(announcer, daemons[0])
+    wait_for_policies(daemons[1], {0: SPLIT_TABLE})
+    announcer.record_status(SimpleNamespace(router=0, kind=kind, safe_at_s=0.0))
+    announcer.set_link_state(*drain)
+    assert send_changes(announcer, daemons[0]) == 1
+    expected_labels = [[100_000 + arc for arc in ([0] if drains_router else DETOUR)]]
+    wait_until(
+        lambda: (
+            expected_labels
+            == [labels for _, labels in daemons[1].read_policies()["10.0.0.1", "10.0.0.2"]]
+        )
+    )
+
+
+def test_inherited_policies_of_an_empty_router_end_with_any_drain_that_they_cross(daemons):
+    previous, restarted = Announcer([0], 0.0), Announcer([0], math.inf, topology=TRIANGLE)
+    previous.record_acknowledged(build_plan(0, 1, SPLIT_TABLE))
+    send_changes(previous, daemons[0])
+    restarted.set_link_state(LinkState(frozenset(), frozenset([0])), Intent(frozenset([0])))
+    assert send_changes(restarted, daemons[0], is_connecting=True) == 0
+    restarted.record_status(SimpleNamespace(router=0, kind=ForwardingKind.EMPTY, safe_at_s=0.0))
+    assert send_changes(restarted, daemons[0]) == 1

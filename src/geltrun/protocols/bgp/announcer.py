@@ -22,6 +22,7 @@ from geltrun.model.deployment import Network
 from geltrun.model.intent import Intent
 from geltrun.model.link_state import LinkState
 from geltrun.model.messages import RouterStatus
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, Plan, PolicyTable, avoid_dead_arcs
 from geltrun.model.segments import DERIVED_IDENTIFIERS, Identifiers
 from geltrun.model.topology import Topology
@@ -80,6 +81,7 @@ class Announcer:
         self._inherited_labels: dict[int, list[list[int]]] = {}  # the segment lists, by router
         self._lease_ends_s: dict[int, float] = {}  # as the routers report them
         self._outdated_routers: set[int] = set()  # whose inherited policies cross a drain
+        self._unleased_routers: set[int] = set()  # on their safe plans or empty, as they report
         self._is_standby = has_standbys
         self._identifiers = identifiers
         self._plans: dict[int, tuple[Plan, _Announcement]] = {}
@@ -129,20 +131,32 @@ class Announcer:
                 self.record_acknowledged(plan, announcement.election_round)
             self._check_inherited_policies()
 
+    def _select_drains(self, router: int) -> tuple[frozenset[int], PathConstraints]:
+        """Return the drained links and routers that the policies of ``router`` must avoid now.
+
+        Other drains wait for its next plan. But a command does not wait for a router without a
+        lease, and the plan that it has lost stays announced.
+        """
+        intent, state = self._intent, self._routing_state
+        if router in self._unleased_routers:
+            return state.drained_links, state.build_drains()
+        links = intent.enforced_links & state.drained_links
+        return links, state.build_drains(intent.enforced_routers)
+
     def _check_inherited_policies(self) -> None:
         """Their backup paths are unknown, so a router then falls back as at its lease's end."""
-        topology, intent = self._topology, self._intent
-        if topology is None or not (intent.enforced_links or intent.enforced_routers):
+        topology, state = self._topology, self._link_state
+        routers = self._sites.intersection(self._inherited_labels).difference(self._plans)
+        if topology is None or not (routers and (state.drained_links or state.drained_sites)):
             return
-        links = intent.enforced_links & self._link_state.drained_links
-        is_drained = topology.compute_arc_capacity(links) == 0
-        is_drained &= topology.compute_arc_capacity() > 0
         labels = self._identifiers.get_labels(np.arange(topology.arc_count)).tolist()
         arcs = {
             key: a for a, key in enumerate(zip(topology.arc_tail.tolist(), labels, strict=True))
         }
-        drains = self._routing_state.build_drains(intent.enforced_routers)
-        for router in self._sites.intersection(self._inherited_labels).difference(self._plans):
+        for router in routers:
+            links, drains = self._select_drains(router)
+            is_drained = topology.compute_arc_capacity(links) == 0
+            is_drained &= topology.compute_arc_capacity() > 0
             avoided_routers = drains.list_avoided_routers(topology, router)
             for segment_list in self._inherited_labels[router]:
                 tail = router
@@ -158,9 +172,8 @@ class Announcer:
         policies, topology = plan.routing.policies, self._topology
         if topology is None:
             return policies
-        links = self._intent.enforced_links & self._link_state.drained_links
+        links, drains = self._select_drains(plan.headend)
         capacity_gbps = topology.compute_arc_capacity(links.union(plan.drained_links))
-        drains = self._routing_state.build_drains(self._intent.enforced_routers)
         is_closed = drains.find_closed_paths(topology, plan.headend, policies.paths, capacity_gbps)
         paths = policies.paths.redirect_paths(is_closed, topology.arc_count)
         weight = avoid_dead_arcs(replace(policies, paths=paths), np.append(capacity_gbps, 0)).weight
@@ -171,6 +184,14 @@ class Announcer:
         """A router that is verifying its store does not know its lease yet."""
         if status.kind is not ForwardingKind.EMPTY:
             self._lease_ends_s[status.router] = status.safe_at_s
+        is_unleased = status.kind in (ForwardingKind.EMPTY, ForwardingKind.SAFE)
+        if is_unleased != (status.router in self._unleased_routers):
+            self._unleased_routers ^= {status.router}
+            if status.router in self._plans:
+                plan, announcement = self._plans[status.router]
+                self.record_acknowledged(plan, announcement.election_round)
+            elif is_unleased:
+                self._check_inherited_policies()
 
     def record_campaign(self) -> None:
         """This instance leads or tries to, so it announces the policies that must drop traffic."""
