@@ -8,6 +8,7 @@ import asyncio
 import logging
 import math
 from collections.abc import AsyncGenerator, Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -25,17 +26,20 @@ from geltrun.node.context import NodeContext
 from geltrun.node.metrics import Metric, Sample, label_samples
 from geltrun.protocols.rpc.streams import ForwardingClient
 from geltrun.protocols.rpc.telemetry_service import TelemetryService
-from geltrun.shadow.emulated_network import read_emulated_network
+from geltrun.shadow.emulated_network import has_same_routers, read_emulated_network
 from geltrun.shadow.live_traffic import LiveTraffic
 from geltrun.shadow.prometheus.matrix import Measurement, build_demands
 from geltrun.shadow.prometheus.source import TrafficSource
 from geltrun.shadow.site_limits import SiteLimits
+from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import read_json, write_json
+from geltrun.storage.selection import DeploymentCatalog
 
 # Traffic is stale after this many poll intervals, even if no query has timed out yet.
 STALE_POLL_COUNT = 3
 # While more of the offered traffic is held, the traffic is unknown and the report omits it.
 MAX_HELD_FRACTION = 0.05
+DEPLOYMENT_POLL_INTERVAL_S = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +55,7 @@ async def serve_live_replayer(context: NodeContext, source_path: Path) -> None:
     async with context.serve(service.add_to_server), asyncio.TaskGroup() as tasks:
         tasks.create_task(replayer.poll_forever())
         tasks.create_task(replayer.watcher.run())
+        tasks.create_task(replayer.follow_circuits(network.topology))
         for site in sites:
             tasks.create_task(replayer.stream_conditions(site))
             tasks.create_task(replayer.follow_moves(site))
@@ -144,6 +149,18 @@ class _LiveReplayer:
         context = self._context
         async with context.open_channel(NodeId(Role.ROUTER, site)) as channel:
             await ForwardingClient(channel, context.node).stream_conditions(generate_conditions)
+
+    async def follow_circuits(self, first_topology: Topology) -> None:
+        """A router takes traffic only while the deployment in force gives it a way out."""
+        catalog, read_directory = DeploymentCatalog(self._context.deployment_directory), None
+        while first_topology.has_routers:
+            with suppress(InputError, OSError):  # Its files may still be arriving.
+                if (directory := catalog.find_active_directory()) != read_directory:
+                    topology = (await asyncio.to_thread(read_network, directory)).topology
+                    if has_same_routers(topology, first_topology):
+                        self.watcher.set_circuits(topology)
+                    read_directory = directory
+            await asyncio.sleep(DEPLOYMENT_POLL_INTERVAL_S)
 
     async def follow_moves(self, router: int) -> None:
         """Apply each change of the router's part of its site's traffic, as after a drain."""

@@ -14,6 +14,7 @@ from geltrun.model.events import Event, IngressChanged, select_valid_moves
 from geltrun.model.ingress import IngressReport, IngressState
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
+from geltrun.model.topology import Topology
 from geltrun.node.context import NodeContext
 from geltrun.node.timer import sleep_until
 from geltrun.protocols.rpc.ingress_stream import watch_ingress_state
@@ -89,6 +90,10 @@ class AnnouncementWatcher:
                     self.move_events[router].set()
                 await self._is_outdated.wait()
                 self._is_outdated.clear()
+
+    def set_circuits(self, topology: Topology) -> None:
+        self.emulator.set_circuits(topology)
+        self._is_outdated.set()
 
     async def _follow_scenario(self) -> None:
         for time_s in self.emulator.list_change_times():

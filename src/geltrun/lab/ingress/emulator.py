@@ -24,6 +24,7 @@ from geltrun.model.ingress import (
 )
 from geltrun.model.scenario import ROUTER_CRASHES, FaultKind, Scenario
 from geltrun.model.settings import TIME_TOLERANCE_S, ClusterSettings
+from geltrun.model.topology import Topology
 
 # On the node clock, so that a router learns of a move before it is due even in a short cycle.
 MIN_MOVE_DELAY_S = 0.05
@@ -68,6 +69,10 @@ class IngressEmulator:
     def list_change_times(self) -> list[float]:
         """Return when, on the node clock, a fault of the scenario starts or ends."""
         return self._change_times_s
+
+    def set_circuits(self, topology: Topology) -> None:
+        """``topology`` has the same routers. The scenario must have no faults."""
+        self._is_available[0] = IngressTimeline(topology).get_state(0.0)
 
     def report_state(self, router: int, state: IngressState | None) -> None:
         """A ``state`` of None is for a router that has stopped, and so cannot end its drain."""
