@@ -53,6 +53,14 @@ groups:
         annotations:
           summary: The wall clock of {{ $labels.node }} is {{ $value | humanize }} s off its node clock.
 
+      # On a full disk a store still writes into its reserved space, but the event log has gaps.
+      - alert: GeltrunDiskFull
+        expr: geltrun_disk_free_bytes < 64 * 2^20
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of {{ $labels.node }} has under 64 MiB left.
+
       - alert: GeltrunStoreFailing
         expr: increase(geltrun_router_refused_plans_total{reason="store_failed"}[10m]) > 0
         labels: {severity: critical}

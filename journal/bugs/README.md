@@ -704,3 +704,11 @@
 - [A new leader's first heartbeat was dropped, and the next standby deposed it](dropped-first-heartbeat-causes-second-takeover.md)
 - [On four cores an overload outlasted its cause](overload-outlasts-its-cause.md)
 - [A heal connected a stopped agent's device to the heir of its allowance](heal-connects-claimed-device.md)
+- [`report` printed 0% for link loads that no driver measured](unmeasured-loads-read-as-zero.md)
+- [A full disk raised no alert](full-disk-raises-no-alert.md)
+- [A group's second spelling escaped its drain](second-group-spelling-escapes-drain.md)
+- [An appended row renamed every circuit, and a drain lapsed](appended-row-renames-float-circuits.md)
+- [BGP kept a lost plan on a drained link](bgp-keeps-lost-plan-on-drained-link.md)
+- [`shadow` gave no traffic to a router that had got its first circuit](shadow-ignores-first-circuit.md)
+- [One refresh outside its schedule distorted cached rates for good](cleared-counters-distort-cached-rates.md)
+- [An undeclared cache read as 0 after each restart of its agent](undeclared-cache-is-idle-after-restart.md)

@@ -126,10 +126,15 @@ def _list_totals(report: Report) -> list[tuple[str, str]]:
             ("unservable", f"{counts} unreachable pairs, {format_number(total_gbps, 1)} Gbps")
         )
     if measured := report.measured:
-        counters = f"worst link {measured.max_utilization:.1%}"
+        counters = "link loads are not measured"
+        if measured.max_utilization is not None:
+            counters = f"worst link {measured.max_utilization:.1%}"
         if measured.max_load_difference is not None:
             counters += f", within {measured.max_load_difference:.3%} of capacity from the replay"
         rows.append(("router counters", counters))
-        rows.append(("", f"delivered {measured.delivered_vs_replay:.2%} of the replay"))
-        rows.append(("", "the replay has no delay; emulated flows lag, most on busy CPUs"))
+        if measured.delivered_vs_replay is None:
+            rows.append(("", "deliveries are not measured"))
+        else:
+            rows.append(("", f"delivered {measured.delivered_vs_replay:.2%} of the replay"))
+            rows.append(("", "the replay has no delay; emulated flows lag, most on busy CPUs"))
     return rows

@@ -200,7 +200,9 @@ async def _serve_node(
 ) -> None:
     directory, entry, tls = options.directory, options.resolve_listen_entry(), None
     manifest = directory.read_manifest()
-    sources: list[SampleSource] = [partial(collect_node_samples, manifest.settings, message_counts)]
+    sources: list[SampleSource] = [
+        partial(collect_node_samples, manifest.settings, options.data_directory, message_counts)
+    ]
     if connector.credentials:
         tls = build_tls_context(directory.certificate_directory, options.node)
         expiry_s = compute_expiry(tls, connector.credentials.authority, str(options.node))

@@ -17,6 +17,7 @@ class Metric(Enum):
     CYCLE = "The current cycle on this node's clock; negative before cycle 0."
     CYCLE_SECONDS = "The wall time of one cycle."
     WALL_CLOCK_OFFSET_SECONDS = "How far the machine's wall clock is ahead of this node's clock."
+    DISK_FREE_BYTES = "The space that this node may still use on the disk of its store."
     EVENTS_TOTAL = "Records appended to the event log.", "event"
     LOG_MESSAGES_TOTAL = "Lines written to the JSON log.", "level"
     CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS = "The Unix time at which the certificate in use expires."

@@ -10,6 +10,7 @@ import pytest
 from pytest import approx
 
 from geltrun.cli.main import main
+from geltrun.cli.report_text import print_report
 from geltrun.lab.evaluation.report import evaluate_run
 from geltrun.lab.evaluation.schema import UnknownInterval
 from geltrun.model import events
@@ -235,6 +236,23 @@ def test_a_load_that_only_a_router_measured_counts(tmp_path):
     report = run.compute_report()
     assert report.max_utilization == report.measured.max_utilization == approx(1.1)
     assert report.measured.max_load_difference == approx(0.02)
+
+
+@pytest.mark.parametrize("has_emulated_router", [False, True])
+def test_what_no_driver_measures_is_unknown(tmp_path, capsys, has_emulated_router):
+    run = RecordedRun(tmp_path, [[10, 0]], is_simulated=False)
+    for router in range(run.scenario.topology.router_count):
+        arc_count = len(run.scenario.topology.find_outgoing_arcs(router))
+        drop_gbps = np.zeros((2, arc_count))
+        value = 0.0 if has_emulated_router and router == 1 else np.nan
+        readings = np.full(arc_count, 100.0), drop_gbps + value, drop_gbps, value
+        run.log_router(router, events.LinkLoadChanged(0, *readings))
+    print_report(report := run.compute_report(has_baselines=False))
+    if has_emulated_router:
+        assert (report.measured.max_utilization, report.measured.max_load_difference) == (0, 0)
+    else:
+        assert set(vars(report.measured).values()) == {report.cycles[0].measured_gbps} == {None}
+        assert "link loads are not measured" in capsys.readouterr().out
 
 
 def test_a_link_that_both_ends_lost_has_failed(tmp_path):

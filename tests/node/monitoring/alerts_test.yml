@@ -86,7 +86,14 @@ tests:
       - {series: 'geltrun_router_data_plane_readable{node="router-4"}', values: 1+0x5}
       - {series: 'geltrun_router_device_lag_seconds{node="router-3"}', values: 0+60x5}
       - {series: 'geltrun_router_device_lag_seconds{node="router-4"}', values: 2+0x5}
+      - {series: 'geltrun_disk_free_bytes{node="router-3"}', values: 0+0x5}
+      - {series: 'geltrun_disk_free_bytes{node="router-4"}', values: 70000000+0x5}
     alert_rule_test:
+      - alertname: GeltrunDiskFull
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {node: router-3, severity: warning}
+            exp_annotations: {summary: The disk of router-3 has under 64 MiB left.}
       - alertname: GeltrunDeviceBehind
         eval_time: 3m
         exp_alerts:

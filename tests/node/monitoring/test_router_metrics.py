@@ -33,3 +33,7 @@ def test_the_offered_counter_omits_only_the_traffic_to_the_routers_site(tmp_path
     values = {each.metric: each.value for each in collect_router_samples(config, state)}
     own_site = topology.get_site_index(topology.router_names[router][0].upper())
     assert values[Metric.ROUTER_OFFERED_BYTES_TOTAL] == 111 - byte_count[own_site]
+    assert Metric.ROUTER_EXHAUSTED_SHARES in values
+    state = replace(state, slice_load_gbps=np.nan * state.slice_load_gbps)
+    metrics = {each.metric for each in collect_router_samples(config, state)}
+    assert Metric.ROUTER_EXHAUSTED_SHARES not in metrics

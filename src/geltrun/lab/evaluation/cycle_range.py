@@ -233,7 +233,7 @@ class _CycleEvaluation:
             self._monitor.check_ceilings(reader.sustained_utilization)
         self._update_summary(
             max_utilization=max(self.summary.max_utilization, utilization),
-            measured_gbps=measured.delivered_gbps,
+            measured_gbps=measured.delivered_gbps if measured.has_deliveries else None,
         )
         # No router can deliver the traffic that a replayer had not offered yet.
         unoffered_gbps = self._sum_offered_traffic(self._context.idle_periods)

@@ -26,6 +26,9 @@ PACKET_BURST_S = 0.05
 @dataclass(eq=False)
 class CycleMeasurement:
     replayed_gbps: float  # delivered
+    # Whether any router has measured them. A driver need not.
+    has_loads: bool = False
+    has_deliveries: bool = False
     max_utilization: float = 0.0
     max_load_difference: float | None = None  # from the replay at a settled instant, of capacity
     delivered_gbps: float = 0.0  # mean over the cycle
@@ -71,10 +74,10 @@ class MeasurementReader:
             else:
                 result.delivered_gbps += float(site_gbps[router])
                 result.sustained_gbps += float(site_gbps[router])
-        if replay.sample_time_s > -math.inf:
+        if replay.sample_time_s > -math.inf and result.has_loads:
             capacity_gbps = self._context.compute_conditions(replay.sample_time_s).capacity_gbps
             difference = compute_utilization(np.abs(difference_gbps), capacity_gbps)
-            result.max_load_difference = float(difference.max(initial=0.0))
+            result.max_load_difference = float(np.nanmax(difference, initial=0.0))
         return result
 
     def _add_router(
@@ -85,7 +88,7 @@ class MeasurementReader:
         readings: list[LinkLoadChanged],
         replayed_gbps: float,
     ) -> FloatArray:
-        """Return the loads of the router's arcs at the sample time.
+        """Return the loads of the router's arcs at the sample time; NaN if unmeasured.
 
         Times are on the router's own clock. Its last reading does not hold while it is down.
         """
@@ -99,6 +102,8 @@ class MeasurementReader:
             down_s = np.diff(boundary_s.clip(outage.start_s, outage.end_s))
             duration_s = np.maximum(duration_s - down_s, 0.0)
         delivered_gbps = np.array([each.delivered_gbps for each in readings])
+        result.has_deliveries |= bool(np.isfinite(delivered_gbps).any())
+        result.has_loads |= any(np.isfinite(each.slice_load_gbps).any() for each in readings)
         # A driver may omit any value. The replay then judges that alone.
         delivered_gbps = np.where(np.isfinite(delivered_gbps), delivered_gbps, replayed_gbps)
         result.delivered_gbps += float(delivered_gbps @ duration_s) / cycle_s
@@ -110,6 +115,8 @@ class MeasurementReader:
             _stack_arrays([getattr(each, name) for each in readings], len(arcs))
             for name in ("capacity_gbps", "slice_load_gbps", "policer_drop_gbps", "replaced_gbps")
         )
+        sample_count = np.searchsorted(time_s, replay.sample_time_s, "right")
+        is_sampled = np.isfinite(load_gbps[sample_count - 1]).all(axis=0)
         for values in load_gbps, drop_gbps:
             values[~np.isfinite(values)] = 0.0
         capacity_gbps = _fill_forward(capacity_gbps)
@@ -140,9 +147,8 @@ class MeasurementReader:
         result.max_utilization = float(peak.max(initial=result.max_utilization))
         healthy_gigabits = np.vdot(healthy_drop_gbps, counted_s)
         result.healthy_policer_drop_gbps += float(healthy_gigabits) / cycle_s
-        sample_count = np.searchsorted(time_s, replay.sample_time_s, "right")
         is_up = sample_count and not any(each.covers_time(replay.sample_time_s) for each in outages)
-        return load_gbps[sample_count - 1] if is_up else np.zeros(len(arcs))
+        return np.where(is_sampled, load_gbps[sample_count - 1] if is_up else 0.0, np.nan)
 
     def _find_rogue_slices(self, time_s: FloatArray) -> FloatArray:
         """Return 1 or 0 by [time, slice]. A replaced rogue plan's flows are still in transit."""

@@ -61,10 +61,10 @@ class UnknownInterval:
 
 @dataclass(frozen=True)
 class MeasuredTraffic:
-    max_utilization: float
+    max_utilization: float | None
     max_load_difference: float | None
-    delivered_vs_replay: float
-    healthy_policer_drop_gbps: float
+    delivered_vs_replay: float | None
+    healthy_policer_drop_gbps: float | None
 
 
 @dataclass(frozen=True)

@@ -155,13 +155,16 @@ class RunSummary:
         cycles = self.result.measurements.values()
         if not cycles:
             return None
-        replayed_gbps = sum(cycle.replayed_gbps for cycle in cycles)
+        load_cycles = [cycle for cycle in cycles if cycle.has_loads]
+        delivery_cycles = [cycle for cycle in cycles if cycle.has_deliveries]
+        replayed_gbps = sum(cycle.replayed_gbps for cycle in delivery_cycles)
+        delivered_gbps = sum(cycle.delivered_gbps for cycle in delivery_cycles)
         differences = [cycle.max_load_difference for cycle in cycles]
         return schema.MeasuredTraffic(
-            max(cycle.max_utilization for cycle in cycles),
+            max((cycle.max_utilization for cycle in load_cycles), default=None),
             max((each for each in differences if each is not None), default=None),
-            compute_ratio(sum(cycle.delivered_gbps for cycle in cycles), replayed_gbps),
-            fmean(cycle.healthy_policer_drop_gbps for cycle in cycles),
+            compute_ratio(delivered_gbps, replayed_gbps) if delivery_cycles else None,
+            fmean(each.healthy_policer_drop_gbps for each in load_cycles) if load_cycles else None,
         )
 
     def _summarize_losses(self) -> schema.LossBreakdown | None:

@@ -1,9 +1,10 @@
 """A node's ``/metrics`` endpoint. It computes nothing between scrapes."""
 
 import logging
+import shutil
 import ssl
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
@@ -82,9 +83,11 @@ def build_tls_context(certificate_directory: Path, node: NodeId) -> ssl.SSLConte
 
 
 def collect_node_samples(
-    settings: ClusterSettings, message_counts: Mapping[str, int]
+    settings: ClusterSettings, data_directory: Path, message_counts: Mapping[str, int]
 ) -> Iterator[Sample]:
     yield Sample(Metric.CYCLE, settings.get_cycle(node_clock.read_time()))
     yield Sample(Metric.CYCLE_SECONDS, settings.cycle_s)
     yield Sample(Metric.WALL_CLOCK_OFFSET_SECONDS, node_clock.read_wall_offset())
+    with suppress(OSError):
+        yield Sample(Metric.DISK_FREE_BYTES, shutil.disk_usage(data_directory).free)
     yield from label_samples(Metric.LOG_MESSAGES_TOTAL, message_counts.items())

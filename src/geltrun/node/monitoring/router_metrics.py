@@ -4,6 +4,8 @@ import math
 from collections.abc import Iterator
 from dataclasses import replace
 
+import numpy as np
+
 from geltrun.model.classes import CLASS_NAMES
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.messages import RouterState
@@ -71,6 +73,8 @@ def _collect_link_samples(config: RouterConfig, state: RouterState) -> Iterator[
         (Metric.LINK_DROPPED_BYTES_TOTAL, state.dropped_byte_count),
     ):
         yield from label_samples(metric, zip(neighbours, values, strict=True))
+    if load_gbps.size and np.isnan(load_gbps).all():  # A driver need not measure the loads.
+        return
     share = config.policer_share if state.policer_share is None else state.policer_share
     ceiling = config.network.arc_ceilings.hard[state.outgoing_arc]
     budget_gbps = share * ceiling * capacity_gbps
