@@ -62,7 +62,7 @@ def check_poll(poll):
     running_nodes = set(setup["nodes"]) - find_faulty_nodes("leader", "controllers", "plans")
     led_slices = {int(n.split("-")[1]) for n in running_nodes if n.startswith("controller")}
     faulty_slices = {int(node.split("-")[1]) for node in find_faulty_nodes("plans")}
-    unwritable_sites, total_fraction = find_faulty_sites("stall", "fill"), 0 * capacity_gbps
+    unwritable_sites, total_fraction = find_faulty_sites("stall", "fail"), 0 * capacity_gbps
     yield "exit", "", bool(poll["exited_nodes"]), poll["exited_nodes"]
     for site, state in states.items():
         status, index = state.status, network.site_slice[site]

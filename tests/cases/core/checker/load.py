@@ -19,14 +19,14 @@ import numpy as np
 
 from geltrun.model.messages import Fence
 from geltrun.model.plan import Allowance, Plan, Routing
-from harness.faults import FaultLibrary
+from harness.faults import FaultLibrary, fail_store_writes
 from harness.ring_cluster import build_cluster
 from harness.scenario_files import format_link_failure
 from harness.workspace import Workspace, run_program
 
 CYCLE_S = 20
 FIRST_FAULT_CYCLE, FAULT_CYCLES, EPISODE_CYCLES = 1, 2, 3
-ACTIONS = "kill,pause,wipe,restart,stall,fill,power,clock,leader,controllers,plans,none"
+ACTIONS = "kill,pause,wipe,restart,stall,fill,fail,power,clock,leader,controllers,plans,none"
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("record_path", type=Path)
@@ -123,6 +123,8 @@ def run_fault(action, router, end_cycle):
         run_program("fsfreeze", "--freeze", disk)
     elif action == "fill":
         subprocess.run(["dd", "if=/dev/zero", f"of={disk}/filler", "bs=4k"], capture_output=True)
+    elif action == "fail":
+        fail_store_writes(disk)
     else:
         for node in nodes:
             cluster.kill_node(node)
@@ -145,7 +147,8 @@ def run_fault(action, router, end_cycle):
         cluster.signal_node(router, signal.SIGCONT)
     elif action == "stall":
         run_program("fsfreeze", "--unfreeze", disk)
-    elif action == "fill":
+    elif action in ("fill", "fail"):
+        run_program("chattr", "-i", cluster.get_data_directory(router))
         (disk / "filler").unlink()
     elif action == "clock":
         cluster.faults.set_faults(nodes[0], 0)
@@ -205,7 +208,7 @@ with (
         cluster.sleep_until_cycle(start_cycle - 0.15)
         for action in rng.choices(options.actions.split(","), k=2):
             time.sleep(rng.uniform(0, 4))
-            is_disk_fault = action in ("stall", "fill", "power")
+            is_disk_fault = action in ("stall", "fill", "fail", "power")
             router = rng.choice(mounted_routers if is_disk_fault else cluster.routers)
             arguments = action, router, start_cycle + FAULT_CYCLES + rng.uniform(-0.2, 0)
             threads.append(threading.Thread(target=run_fault, args=arguments, daemon=True))
