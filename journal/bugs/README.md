@@ -12,6 +12,7 @@
 - [An added site made a harmless recabling fail its check](added-site-refuses-harmless-recabling.md)
 - [Nobody inherited from a router that failed together with a neighbour](adjacent-failure-prevents-inheritance.md)
 - [All paths of a pair ended at one router](backups-end-at-one-router.md)
+- [A flood of calls took a router's links down although each call had a budget](call-budget-never-ends-a-pass.md)
 - [An empty switch reported no traffic, and so no loss](empty-switch-reports-no-traffic.md)
 - [The guide's driver raised the alert for rate limits](example-driver-fires-rate-limit-alert.md)
 - [The guide's driver kept its first capacities, and showed idle links](example-driver-keeps-old-capacities.md)

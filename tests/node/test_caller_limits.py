@@ -1,7 +1,9 @@
 """No caller takes a node's event loop, calls, connections or memory from the others."""
 
 import asyncio
+import gc
 import time
+import weakref
 from contextlib import AsyncExitStack
 from dataclasses import replace
 
@@ -94,6 +96,47 @@ async def test_steps_take_their_fraction_and_all_finish():
     budget, start_s = CpuBudget(0.25), time.monotonic()
     assert await asyncio.gather(*map(run_within_budget, range(40))) == list(range(40))
     assert 0.25 * (time.monotonic() - start_s) > 38 * STEP_CPU_S - BURST_CPU_S
+
+
+@run_in_event_loop
+async def test_steps_that_wait_for_a_core_leave_the_rest_to_later_passes():
+    async def run_step():
+        time.sleep(STEP_CPU_S)  # It takes no CPU time, so the bucket stays full.
+        finished_steps.append(True)
+
+    async def run_within_budget():
+        await budget.run_steps(run_step())
+
+    budget, finished_steps = CpuBudget(0.25), []
+    tasks = [asyncio.create_task(run_within_budget()) for _ in range(40)]
+    await asyncio.sleep(0)
+    assert 1 <= len(finished_steps) <= BURST_CPU_S / STEP_CPU_S + 1
+    await asyncio.gather(*tasks)
+    assert len(finished_steps) == 40
+
+
+@run_in_event_loop
+async def test_abandoned_call_is_freed_without_a_garbage_collection(tmp_path):
+    class SilentRouter(EchoRouter):
+        async def WatchStatus(self, _, call):  # noqa: N802 (gRPC dictates the name)
+            tasks.append(weakref.ref(task := asyncio.current_task()))
+            task.add_done_callback(lambda _: has_ended.set())
+            yield control_pb2.RouterStatus()
+            await asyncio.Future()
+
+    cluster, tasks, has_ended = LoopbackCluster(tmp_path, []), [], asyncio.Event()
+    async with cluster._build_context("router-0").serve(SilentRouter().add_to_server):
+        gc.disable()
+        try:
+            async with open_channel(cluster, OPERATOR, False) as channel:
+                stream = bind_bytes(channel, "Router/WatchStatus")(b"")
+                await anext(stream)
+                await stream.aclose()
+            await has_ended.wait()
+            await asyncio.sleep(0)
+            assert tasks[0]() is None
+        finally:
+            gc.enable()
 
 
 @run_in_event_loop

@@ -17,7 +17,9 @@ Result = TypeVar("Result")
 class CpuBudget:
     """A token bucket. A *step* is what a coroutine runs between two suspensions.
 
-    Once the bucket is empty, steps wait, and timers run between them.
+    Once the bucket is empty, steps wait, and timers run between them. So they do once one pass of
+    the event loop has run steps for ``BURST_CPU_S``: the bucket refills while the process waits for
+    a core or works outside the steps, and alone would not end that pass.
     """
 
     def __init__(self, cpu_fraction: float, serves_newest_first: bool = False) -> None:
@@ -26,6 +28,7 @@ class CpuBudget:
         self._ready_at_s = -math.inf  # on the monotonic clock
         self._waiters = OrderedDict[asyncio.Future[None], None]()  # oldest first
         self._is_release_scheduled = False
+        self._pass_deadline_s = math.inf  # infinite until the first step of a pass
 
     def record_cpu_time(self, cpu_s: float) -> None:
         now_s, fraction = time.monotonic(), self._cpu_fraction
@@ -33,15 +36,22 @@ class CpuBudget:
         self._ready_at_s = min(ready_at_s + cpu_s / fraction, now_s + MAX_DELAY_S)
 
     async def wait_until_ready(self) -> None:
-        if not self._is_release_scheduled and time.monotonic() >= self._ready_at_s:
+        loop, now_s = asyncio.get_running_loop(), time.monotonic()
+        if not self._is_release_scheduled and self._ready_at_s <= now_s < self._pass_deadline_s:
+            if self._pass_deadline_s == math.inf:
+                self._pass_deadline_s = now_s + BURST_CPU_S
+                loop.call_soon(self._end_pass)
             return
-        self._waiters[waiter := asyncio.get_running_loop().create_future()] = None
+        self._waiters[waiter := loop.create_future()] = None
         if not self._is_release_scheduled:
             self._release_waiter()
         try:
             await waiter
         finally:
             self._waiters.pop(waiter, None)
+
+    def _end_pass(self) -> None:
+        self._pass_deadline_s = math.inf
 
     def _release_waiter(self) -> None:
         """The next call follows the released step, and so knows its cost."""

@@ -117,8 +117,7 @@ class FrameServer:
         """A service also passes the same handlers to ``add_generic_rpc_handlers``."""
 
     def accept_socket(self, stream: socket.socket) -> None:
-        serve = self._serve_unix if stream.family == socket.AF_UNIX else self._serve_tcp
-        self._tasks.add(task := asyncio.create_task(serve(stream)))
+        self._tasks.add(task := asyncio.create_task(self._serve_socket(stream)))
         task.add_done_callback(self._tasks.remove)
         task.add_done_callback(self._connections.remove_connection)
         task.add_done_callback(lambda _: stream.close())
@@ -129,6 +128,12 @@ class FrameServer:
         if self._tasks:
             await asyncio.wait(self._tasks)
         await self._relay.stop_server()
+
+    async def _serve_socket(self, stream: socket.socket) -> None:
+        # A cancelled task keeps its traceback, whose frames refer to it. Collecting thousands of
+        # such cycles would pause the process.
+        with suppress(asyncio.CancelledError):
+            await (self._serve_unix if stream.family == socket.AF_UNIX else self._serve_tcp)(stream)
 
     async def _serve_unix(self, stream: socket.socket) -> None:
         if find_peer_process(stream) is not None:
