@@ -110,16 +110,20 @@ class Audit:
                 return not (is_last and step.end_s < start_s)
         return len(self.deployments) > 1 and not self.record.commands
 
+    def was_out_of_service(self, routers, start_s, end_s):
+        """Return whether one of ``routers`` had a fault, or was drained at an end of the period."""
+        drained_routers = (self.find_intent(each)["router_drain"] for each in (start_s, end_s))
+        is_drained = any(not each.isdisjoint(routers) for each in drained_routers)
+        nodes = [NodeId(Role.ROUTER, each) for each in routers]
+        return is_drained or self.has_fault(nodes, start_s, end_s)
+
     def may_inherit(self, router, time_s):
         """Return whether its site has just had a router on a safe plan, and one out of service."""
         start_s, site = time_s - MAX_INHERITANCE_S, self.topology.router_site[router]
         siblings = self.topology.find_site_routers(site)
-        drained_routers = (self.find_intent(each)["router_drain"] for each in (start_s, time_s))
-        is_absent = any(not each.isdisjoint(siblings) for each in drained_routers)
-        is_absent |= self.has_fault([NodeId(Role.ROUTER, e) for e in siblings], start_s, time_s)
         return (
             len(siblings) > 1
-            and is_absent
+            and self.was_out_of_service(siblings, start_s, time_s)
             and any(
                 start_s < call.received_s <= time_s and call.reply.status.kind == "safe"
                 for each in siblings

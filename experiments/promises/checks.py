@@ -158,20 +158,20 @@ def compute_share_fraction(allowance, share):
 def is_inheritance_valid(audit, router, time_s, fraction, plan_fraction):
     """Return whether ``fraction`` may replace ``plan_fraction`` in a slice without a controller.
 
-    Both are parts of the share, by arc. A router that has just returned may hold less. The sibling
-    of a failed one may hold more on its plan's arcs, up to what the slice's other routers leave.
+    Both are parts of the share, by arc. A router that was just out of service may hold less. Its
+    sibling may hold more on its plan's arcs, up to what the slice's other live routers leave.
     """
     topology, slice_index = audit.topology, audit.router_slice[router]
-    period, node = (time_s - MAX_INHERITANCE_S, time_s), NodeId(Role.ROUTER, router)
+    period = time_s - MAX_INHERITANCE_S, time_s
     if topology.site_router_count[topology.router_site[router]] == 1:
         return False
     if audit.has_controller(slice_index, *period):
         return False
     increase = np.nan_to_num(fraction - plan_fraction)
     if increase.max() <= TOLERANCE:
-        return audit.has_fault([node], *period)
+        return audit.was_out_of_service([router], *period)
     siblings = set(topology.find_site_routers(topology.router_site[router])) - {router}
-    if not audit.has_fault([NodeId(Role.ROUTER, each) for each in siblings], *period):
+    if not audit.was_out_of_service(siblings, *period):
         return False
     total = np.nan_to_num(fraction)
     for other in set(np.flatnonzero(audit.router_slice == slice_index).tolist()) - {router}:
@@ -384,7 +384,8 @@ def compute_interactive_gain(audit, state):
 def check_leases(audit):
     """4: a lease lasts at most 3 missed cycles, and the safe plan starts when it ends"""
     settings = audit.settings
-    for router, time_s, state in audit.list_states():
+    calls = ((router, *call) for router, calls in audit.replies.items() for call in calls)
+    for router, sent_s, time_s, state in calls:
         status, clock_s = state.status, state.time_s
         cycle = settings.get_cycle(max(clock_s, time_s) + 2 * settings.clock_error_s)
         is_held = status.safe_at_s <= settings.get_cycle_start(cycle + LEASE_CYCLES) + 1e-3
@@ -392,7 +393,7 @@ def check_leases(audit):
         if status.kind == "safe":
             is_held &= clock_s >= end_s
         elif status.kind == "plan":
-            is_held &= max(clock_s, time_s - POLL_TIMEOUT_S) <= end_s + settings.clock_error_s
+            is_held &= max(clock_s, sent_s) <= end_s + settings.clock_error_s
         else:
             is_held &= min(clock_s, time_s) <= end_s + settings.clock_error_s
         yield is_held, time_s, f"router-{router} is in {status.kind} {clock_s - end_s:+.2f} s"

@@ -24,6 +24,7 @@ from experiments.promises.full_size import (
     UNCONTROLLED_SLICE,
 )
 from experiments.promises.recording import Action, Record
+from experiments.promises.recovery_checks import MAX_RECOVERY_S
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind
 from geltrun.ops.formats.scenario import read_scenario
@@ -40,6 +41,20 @@ FAULT_NAMES = {
 MIN_THROUGHPUT = 0.95
 MAX_REFERENCE_DIFFERENCE = 0.005  # of a slice's offered traffic in a cycle
 _audit = None  # which the forked workers inherit
+
+
+def drop_unexplained_failures(record):
+    """Remove failed polls of nodes without a fault, which excuse a slice. Return the count."""
+    dropped_count = 0
+    for node, calls in record.polls.items():
+        periods = [(f.start_s, f.end_s + MAX_RECOVERY_S) for f in record.faults if f.target == node]
+        record.polls[node] = [
+            call
+            for call in calls
+            if call.reply or any(a < call.received_s and call.sent_s < b for a, b in periods)
+        ]
+        dropped_count += len(calls) - len(record.polls[node])
+    return dropped_count
 
 
 def read_audit(directory):
@@ -59,6 +74,7 @@ def read_audit(directory):
             node = NodeId(fault.kind.role, fault.target, fault.instance)
             period = get_time(fault.start_cycle, fault.offset_s), get_time(*fault.end)
             record.faults.append(Action(name, node, *period))
+    print(f"Polls that failed without a fault of their node: {drop_unexplained_failures(record)}")
     return Audit(directory, record)
 
 
@@ -136,12 +152,6 @@ def print_commands(audit):
     for name, target, start_s, end_s, error in audit.record.commands:
         period = f"{start_s - audit.settings.epoch_s:.0f} to {end_s - audit.settings.epoch_s:.0f} s"
         print(f"{period}: {name} {target}: {error.strip()[:400] or 'confirmed'}")
-    failure_count = sum(
-        call.reply is None and not audit.has_fault([node], call.sent_s - 5, call.received_s)
-        for node, calls in audit.record.polls.items()
-        for call in calls
-    )
-    print(f"Polls that failed without a fault of their node: {failure_count}")
 
 
 def compare_reference(root):

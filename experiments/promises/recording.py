@@ -19,6 +19,7 @@ from geltrun.protocols.rpc.generated.operations_pb2_grpc import RouterOperations
 from geltrun.protocols.rpc.operations_messages import decode_operational_state
 
 POLL_TIMEOUT_S = 1.0
+SUBSET_POLL_TIMEOUT_S = 8.0  # Hundreds of routers on one machine reply late during a rollout.
 GC_FREEZE_INTERVAL_S = 2.0
 INTERNED_FIELDS = ("allowance", "offered_gbps", "outgoing_arc", "capacity_gbps")
 UNUSED_FIELDS = tuple(f"{name}_byte_count" for name in ("offered", "admitted", "sent", "dropped"))
@@ -55,17 +56,19 @@ async def poll_cluster(
 ):
     """Append the state of each router and controller to ``record``, forever.
 
-    With ``node_subset`` only those nodes are polled, each at its own phase of the interval.
+    With ``node_subset`` only those nodes are polled, each at its own phase of the interval and
+    with ``SUBSET_POLL_TIMEOUT_S``.
     """
     connector, values = Connector.from_directory(directory, OBSERVER), {}
+    timeout_s = SUBSET_POLL_TIMEOUT_S if node_subset else POLL_TIMEOUT_S
 
     def intern_value(value):
         return values.setdefault(compute_digest(value), value)
 
     async def fetch_state(node, channel):
         if node.role is Role.CONTROLLER:
-            return await fetch_controller_state(channel, POLL_TIMEOUT_S)
-        state = await RouterClient(channel).get_state(POLL_TIMEOUT_S)
+            return await fetch_controller_state(channel, timeout_s)
+        state = await RouterClient(channel).get_state(timeout_s)
         status, policies = state.status, state.policies
         status = replace(
             status,
@@ -82,9 +85,7 @@ async def poll_cluster(
 
     async def fetch_intent(_node, channel):
         stub, request = RouterOperationsStub(channel), GetOperationalStateRequest()
-        state = decode_operational_state(
-            await stub.GetOperationalState(request, timeout=POLL_TIMEOUT_S)
-        )
+        state = decode_operational_state(await stub.GetOperationalState(request, timeout=timeout_s))
         return values.setdefault(state, state)
 
     async def poll_node(node, fetch_reply, polls, period_s):

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the whole audit in about 30 minutes, as two sequences on separate cores.
 #
-#   experiments/promises/run_all.sh OUTPUT_DIRECTORY SEED RELEASE_0_5_PROGRAM CORES OTHER_CORES [STORED...]
+#   experiments/promises/run_all.sh OUTPUT_DIRECTORY SEED RELEASE_0_6_PROGRAM CORES OTHER_CORES [STORED...]
 #
 # Each STORED is a directory from `stored_data write`. Each audit's result is OUTPUT_DIRECTORY/NAME.log.
 set -u
