@@ -193,7 +193,8 @@ class Workspace:
         run_program("git", "-C", CHECKOUT, "archive", "-o", directory / "src.tar", commit, "src")
         run_program("tar", "-xf", "src.tar", cwd=directory)
         program = directory / "geltrun"
-        program.write_text(f'#!/bin/sh\nPYTHONPATH={directory}/src exec {GELTRUN} "$@"\n')
+        variable = f"PYTHONPATH={directory}/src${{PYTHONPATH:+:$PYTHONPATH}}"
+        program.write_text(f'#!/bin/sh\n{variable} exec {GELTRUN} "$@"\n')
         program.chmod(0o755)
         return str(program)
 

@@ -35,6 +35,7 @@ from geltrun.ops.operations.commands import (
     find_missing_routers,
     format_routers,
     read_states,
+    store_records,
     supersede_records,
     wait_for_routers,
     write_flags,
@@ -298,13 +299,9 @@ def wait_until_drained(
     links, sites = drains.drained_links, drains.drained_sites
 
     def has_rerouted(state: OperationalState) -> bool:
-        """A plan cannot use a link that its deployment lacks."""
-        network = networks.get(_get_plan_deployment_id(state))
-        link_count = (network.topology if network else topology).link_count
-        avoids_links = all(link >= link_count for link in links - state.avoided_links)
         # A drained site keeps its own traffic, even at a withdrawn router that is the last resort.
         routers = state.transit_sites - (state.local_routers - drains.withdrawn_routers)
-        return avoids_links and routers.isdisjoint(sites)
+        return not _select_used_links(state, networks, links) and routers.isdisjoint(sites)
 
     def find_missing(routers: Collection[int], replies: States) -> set[int]:
         """No router transits its own site. Unresponsive ones may still send to each other."""
@@ -336,6 +333,29 @@ def wait_until_drained(
     if members:
         yield from _wait_until_unbundled(states, topology, members)
     return states
+
+
+def enforce_member_drains(states: States, networks: Mapping[str, Network]) -> Command[None]:
+    """Take the drained members that all responding headends avoid out of their bundles.
+
+    ``drain`` does so only for the members that it finds, and version 0.6.0 has not done so at all.
+    """
+    topology, states = get_largest_topology(networks), (yield from read_states(states.keys()))
+    intent, latest = collect_intent(states), collect_records(states)
+    links = (intent.drained_links - intent.enforced_links).intersection(range(topology.link_count))
+    links = links.difference(*(_select_used_links(e, networks, links) for e in states.values()))
+    drains = (latest[key] for key in _list_keys(sorted(_list_members(topology, links)), (), ()))
+    if records := tuple(e.mark_enforced() for e in drains if e.is_set and e.version.step > 0):
+        yield from store_records(states, records)
+
+
+def _select_used_links(
+    state: OperationalState, networks: Mapping[str, Network], links: frozenset[int]
+) -> set[int]:
+    """A plan cannot use a link that its deployment lacks."""
+    network = networks.get(_get_plan_deployment_id(state))
+    link_count = (network.topology if network else get_largest_topology(networks)).link_count
+    return {link for link in links - state.avoided_links if link < link_count}
 
 
 def _wait_until_unbundled(states: States, topology: Topology, members: list[int]) -> Command[None]:

@@ -240,12 +240,14 @@ async def _prepare_prediction(
     return preview.report_prediction
 
 
+def _read_networks(client: OperatorClient, states: States) -> dict[str, Network]:
+    return {e: read_network(client.catalog.get_directory(e)) for e in list_loaded_ids(states)}
+
+
 def _find_targets(
     client: OperatorClient, equipment: _Equipment, states: States, is_undrain: bool = False
 ) -> _Targets:
-    networks = {
-        each: read_network(client.catalog.get_directory(each)) for each in list_loaded_ids(states)
-    }
+    networks = _read_networks(client, states)
     topologies = [each.topology for each in networks.values()]
     names = DrainNames(topologies, collect_records(states), equipment.groups)
     named_links = frozenset(drain.find_link(networks, name) for name in equipment.links)
@@ -297,6 +299,9 @@ async def _run_share_change(mode: ShareMode | str, client: OperatorClient) -> No
     routers = network.topology.linked_routers.union(states)
     await client.run_command(change_share_mode(routers, mode, client.version, client.start_states))
     client.report_message(f"The shares are {mode}.")
+    if collect_intent(states).drained_links:  # This command also ends an upgrade.
+        command = drain.enforce_member_drains(states, _read_networks(client, states))
+        await client.run_command(command, is_logged=False)
     if mode is ShareMode.STATIC and (missing_routers := routers - states.keys()):
         nodes = (NodeId(Role.ROUTER, router) for router in sorted(missing_routers))
         client.result.unresponsive_nodes = list(map(str, nodes))

@@ -37,7 +37,11 @@ from geltrun.ops.operations.commands import (
     read_states,
     write_flags,
 )
-from geltrun.ops.operations.drain import end_inherited_drains, find_returning_drains
+from geltrun.ops.operations.drain import (
+    end_inherited_drains,
+    enforce_member_drains,
+    find_returning_drains,
+)
 from geltrun.storage.deployment import read_network
 
 Check = Callable[[], Awaitable[None]]  # raises ``InputError`` to refuse a commit
@@ -147,6 +151,7 @@ class Migration:
                 self._ballot, step, *ids, slices, controlled_slices, added_slices, self._is_forced
             )
         )
+        await self._enforce_member_drains()
         await self._log_repetition(selections)
 
     async def apply_all_steps(self, repeat_check: Check | None) -> None:
@@ -166,6 +171,7 @@ class Migration:
                 await self._run_steps(apply_migration_step(ballot, Step.FINISH, *ids[::-1], ()))
             raise
         await self._run_steps(complete_migration(ballot, *ids, controlled_slices))
+        await self._enforce_member_drains()
         await self._log_repetition(selections)
 
     def report_skipped_nodes(self) -> None:
@@ -228,6 +234,14 @@ class Migration:
         names += [f"router {target.router_names[e]!r}" for e in sorted(drains.drained_sites)]
         for name in names:
             client.report_message(f"A drain that is in force also covers {name}.")
+        await self._enforce_member_drains(bool(drains.drained_links))
+
+    async def _enforce_member_drains(self, has_new_drains: bool = False) -> None:
+        """The target can add a drained link to a bundle, or a member to a drained link's bundle."""
+        states, target = self._ballot.states, self._target
+        if has_new_drains or collect_intent(states).drained_links:
+            networks = {self._source_id: self._source, target.deployment_id: target.network}
+            await self._client.run_command(enforce_member_drains(states, networks), is_logged=False)
 
     async def _record_circuit_order(self) -> None:
         """Write this command's version for each circuit that it sets (see ``has_later_change``)."""
