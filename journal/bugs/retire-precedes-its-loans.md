@@ -14,4 +14,9 @@ The simulation first hid the fault, because its controllers followed a commit up
 
 **Test.** `test_a_reduced_circuit_loses_no_traffic_while_its_detour_is_borrowed`, and the case `operations/retire-precedes-its-loans`.
 
-**Still open.** On oversubscribed cores the case lost 0.45 to 1.24 s in 3 of 17 runs. The cause is not known; by reading, the hold can end before the loans arrive. So the case stays among the open ones.
+**Still open.** On oversubscribed cores the case lost 0.45 to 1.24 s in 3 of 17 runs. The wait is a timeout, and the loans can come later. In the simulation,
+relays that solve for up to 2 s lose nothing, for 3 s they lose 1.4 s of all traffic, and for 4 s they lose 3.3 s. The case now stops the relays' solvers until the command has ended,
+so it always shows the loss. `test_a_retired_circuit_loses_no_traffic_while_the_relays_solve_slowly` does the same in the simulation.
+
+**Not built.** A longer timeout delays every commit that needs no loan, and the repair of any failure meanwhile. Waiting only while the first plan would lose traffic does that to every forced commit,
+and to every commit in an overloaded network. The controller needs to know which topology its grants were bid for, and no message has that.

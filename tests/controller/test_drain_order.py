@@ -62,6 +62,15 @@ def test_a_counter_read_does_not_end_the_wait_for_a_detours_loans(read_at_s):
 def test_a_reduced_circuit_loses_no_traffic_while_its_detour_is_borrowed(
     capacity_gbps, monkeypatch
 ):
+    check_reduction(capacity_gbps, monkeypatch)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first plan waits only for 3 s")
+def test_a_retired_circuit_loses_no_traffic_while_the_relays_solve_slowly(monkeypatch):
+    check_reduction(0, monkeypatch, bid_duration_s=4.0)
+
+
+def check_reduction(capacity_gbps, monkeypatch, bid_duration_s=None):
     def build_controller(config, settings, log, now_s, instance):
         """As ``controller.service`` does."""
         previous = cores.get(config.slice_index)
@@ -88,6 +97,8 @@ def test_a_reduced_circuit_loses_no_traffic_while_its_detour_is_borrowed(
     cluster.environment.draw_message_delays = lambda *_: (0.1,)
     cluster.start_nodes()
     cluster.scheduler.run_until(50)
+    if bid_duration_s:
+        cluster.environment.draw_bid_duration = lambda _: bid_duration_s
     outcomes, core, samples_gbps = (
         cluster.start_command(apply_steps(), {}),
         cluster.routers[0].core,

@@ -96,6 +96,25 @@ def test_drain_is_checked_beside_many_stopped_routers_that_depend_on_each_other(
     stop_outer_sites(links, 12).build_guard(Change(frozenset([0]))).check_change()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each cut link doubles the search.")
+def test_loss_of_a_freeze_is_known_in_a_partition_of_many_narrow_links():
+    cut_links = [(west, east, 10) for west in "abc" for east in "xyz"]
+    inner_pairs = [pair for side in ("abc", "xyz") for pair in combinations(side, 2)]
+    pairs = *inner_pairs, *(pair[::-1] for pair in inner_pairs), *zip("abc", "xyz", strict=True)
+    links = cut_links + [(*pair, 400) for pair in inner_pairs]
+    scenario = build_scenario(links, dict.fromkeys(pairs, 10), 2)
+    cluster = SimulatedSites(scenario, training_sample_count=0, site_slice=(0, 0, 0, 1, 1, 1))
+    for link in range(len(cut_links)):
+        cluster.link_layer.set_link_failure(link, True)
+    cluster.run_seconds(20)
+    refusal = ""
+    try:
+        cluster.build_guard(Change(frozen_slice=1)).check_change()
+    except InputError as error:
+        refusal = str(error)
+    assert "the loss is unknown" not in refusal
+
+
 def test_link_between_stopped_routers_stays_down_until_both_have_returned(cluster):
     (link,) = add_circuits(cluster, [["s3", "s4"]], 400)
     del cluster.states[3], cluster.states[4]

@@ -2,6 +2,7 @@
 
 With --control there is one slice, so no loan is needed.
 With --retire the circuit is retired instead, and with --static the shares are static too.
+With --stop-solvers the relays' solvers get no CPU time until the command has ended.
 """
 
 import sys
@@ -10,6 +11,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import numpy as np
+import psutil
 
 from harness.circuit_cluster import SITES, CircuitCluster, write_scenario
 from harness.workspace import IS_CONTROL, HarnessError, run_reproduction
@@ -19,6 +21,19 @@ LINKS = [(f"{a}-{b}", a, b, 400) for a, b in zip(SITES, [*SITES[1:], SITES[0]], 
 RATES_GBPS = {(a, b): 1.0 for a in SITES for b in SITES if a != b} | {("ams", "fra"): 300.0}
 HISTORY_GBPS = RATES_GBPS | {("mil", "par"): 380.0, ("par", "lon"): 380.0}
 MAX_LOST_S = 0.05  # of all traffic
+SOLVER_MODULE = "geltrun.te.shares.worker"
+MAX_STOPPED_S = 90.0
+
+
+def stop_solvers(cluster):
+    """Return the stopped processes."""
+    routers = (psutil.Process(cluster.processes[node].pid) for node in cluster.routers)
+    children = (child for router in routers for child in router.children(recursive=True))
+    if not (solvers := [each for each in children if SOLVER_MODULE in each.cmdline()]):
+        raise HarnessError(f"no router has a child process of {SOLVER_MODULE}")
+    for solver in solvers:
+        solver.suspend()
+    return solvers
 
 
 def run_test(cluster):
@@ -33,12 +48,15 @@ def run_test(cluster):
     arguments = "drain", "cluster", "--link=ams-fra"
     if is_static or "--retire" in sys.argv:
         arguments = "circuit", "retire", "cluster", "ams-fra"
+    solvers = stop_solvers(cluster) if "--stop-solvers" in sys.argv and not IS_CONTROL else []
     process, samples, end_s = cluster.start_command(*arguments), [], np.inf
     while (now_s := time.monotonic()) < end_s:
         states = cluster.read_router_states().values()
         admitted_gbps = sum(e.policies.compute_path_flow(e.offered_gbps).sum() for e in states)
         samples.append((now_s, admitted_gbps / sum(RATES_GBPS.values())))
         end_s = min(end_s, np.inf if process.poll() is None else now_s + 10)
+        while solvers and (end_s < np.inf or now_s > process.started_at_s + MAX_STOPPED_S):
+            solvers.pop().resume()
         time.sleep(0.05)
     if exit_status := cluster.finish_command(process).returncode:
         raise HarnessError(f"the command exited with {exit_status}; expected 0")
