@@ -248,3 +248,20 @@ def test_link_that_version_0_6_0_has_undrained_does_not_rejoin_its_drained_group
     assert cluster.list_drained_links() == {"0"}
     cluster.drain(groups=["east"])
     assert cluster.list_drained_links() == {"0", "1"}
+
+
+@pytest.mark.parametrize("joins_by_migration", [False, True])
+def test_hold_that_an_undrain_of_version_0_6_0_has_left_keeps_no_link(cluster, joins_by_migration):
+    cluster.drain(groups=["east"])
+    keys = [
+        compute_name_key("Group", "east"),
+        *(IntentKey(IntentKind.LINK_DRAIN, e) for e in (0, 1)),
+    ]
+    version = Version(next(CLOCK_MS))
+    cluster.run_command(supersede_records(cluster.states, [IntentRecord(e, version) for e in keys]))
+    cluster.drain(groups=["north"])
+    if joins_by_migration:
+        cluster.migrate(replace(RING, risk_groups={"east": (0, 1), "north": (0, 1, 2)}))
+        assert cluster.list_drained_links() == {"0", "1", "2"}
+    assert cluster.undrain(groups=["north"]) == ["Undrained."]
+    assert not cluster.list_drained_links()

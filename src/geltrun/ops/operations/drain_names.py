@@ -75,7 +75,8 @@ class DrainNames:
         holds.update((group, link) for group in groups for link in self._members[group])
         holds |= self._find_unwritten_holds({link for _, link in holds})
         records = [IntentRecord(_compute_group_key(each), version, True) for each in set(groups)]
-        return records + self._build_holds(holds, version) + self._build_ended_holds(holds)
+        records += self._build_holds(holds, version) + self._build_ended_holds(holds)
+        return records + self._clear_stale_holds(holds)
 
     def find_kept_links(
         self, groups: Collection[str], links: Collection[int]
@@ -127,7 +128,8 @@ class DrainNames:
         }
         holds = {(e, link) for link in self.drained_links for e in self.find_holders(link)}
         records = merged._build_holds(holds | joined_holds, version)
-        return [each for each in records if not self._is_set(each.key)] + [
+        records = [each for each in records if not self._is_set(each.key)]
+        return [*records, *merged._clear_stale_holds(joined_holds)] + [
             IntentRecord(
                 IntentKey(IntentKind.LINK_DRAIN, link),
                 version._replace(step=compute_link_checksum(target, link)),
@@ -155,6 +157,20 @@ class DrainNames:
             for group in sorted(self.drained_groups)
             if (group, link) not in holds and self._is_unrecorded_member(group, link)
             for key in self._list_holds(group, link)
+        ]
+
+    def _clear_stale_holds(self, holds: Collection[tuple[str, int]]) -> list[IntentRecord]:
+        """Clear the other holds of the links of ``holds`` that an ``undrain`` has left set.
+
+        That of version 0.6.0 knows no holds. Each record has its version, so a later drain wins.
+        """
+        kept_keys = {key for each in holds for key in self._list_holds(*each)}
+        return [
+            IntentRecord(key, undrain.version)
+            for link in sorted({link for _, link in holds} - self.drained_links)
+            if (undrain := self._records.get(IntentKey(IntentKind.LINK_DRAIN, link)))
+            for key in sorted(self._find_set_holds(link) - kept_keys)
+            if self._records[key].version < undrain.version
         ]
 
     def _build_holds(
