@@ -713,3 +713,5 @@
 - [`shadow` gave no traffic to a router that had got its first circuit](shadow-ignores-first-circuit.md)
 - [One refresh outside its schedule distorted cached rates for good](cleared-counters-distort-cached-rates.md)
 - [An undeclared cache read as 0 after each restart of its agent](undeclared-cache-is-idle-after-restart.md)
+- [`plan CLUSTER` failed in a second operator's directory](plan-fails-in-second-directory.md)
+- [A group that an export respelled lost its drain](respelled-group-loses-its-drain.md)

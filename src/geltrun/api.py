@@ -1,5 +1,6 @@
 """The public Python API: planning and operator commands. See docs/reference/api.md."""
 
+import asyncio
 import statistics
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -31,6 +32,7 @@ from geltrun.ops.formats.topology_import import (
 )
 from geltrun.ops.formats.traffic_npz import normalize_traffic
 from geltrun.ops.inspection.instant import Instant, open_cluster, take_snapshot
+from geltrun.ops.inspection.polling import load_deployment
 from geltrun.ops.inspection.site_traffic import build_site_demands
 from geltrun.ops.operations import circuit_commands, intent_commands, migration_commands
 from geltrun.ops.operations.circuits import replace_topology
@@ -344,7 +346,7 @@ def read_cluster_state(
     if not snapshot.routers:
         raise RunError(f"no router of {cluster_directory} reports its traffic")
     topology, state = snapshot.topology, snapshot.link_state
-    deployment = read_deployment(snapshot.cluster.deployment_directory)
+    deployment = call_outside_loop(lambda: asyncio.run(load_deployment(snapshot.cluster)))
     demands, forecast_sites = build_site_demands(snapshot, deployment.planning_model)
     # The logs do not tell the kinds of drain apart. A site's drain covers all of its routers.
     is_drained = np.isin(np.arange(topology.router_count), list(state.drained_sites))

@@ -12,7 +12,7 @@ from geltrun.cli.run_options import (
     add_run_arguments,
     prepare_run,
 )
-from geltrun.model.alignment import Alignment
+from geltrun.model.alignment import Alignment, respell_names
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.topology import Topology
@@ -63,6 +63,7 @@ def _check_names(topology: Topology, deployed: Topology, origin: Path) -> None:
                 f"router-{index} is {names[0]!r} in the scenario, but {names[1]!r} in {origin}; "
                 "use the scenario's rows in their provisioned order, or provision it again"
             )
+    topology = respell_names(deployed, topology)
     if not topology.is_same_network(deployed):
         topology = Alignment.from_topologies(deployed, topology).topology
     groups, deployed_groups = topology.risk_groups or {}, deployed.risk_groups or {}

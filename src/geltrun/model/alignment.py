@@ -6,6 +6,7 @@ lacks is retired: it keeps its row, tags and shared-risk groups, with a capacity
 """
 
 from collections import defaultdict
+from collections.abc import Collection
 from dataclasses import dataclass, replace
 from itertools import chain, product
 from operator import itemgetter
@@ -17,6 +18,7 @@ from msgspec import UNSET, UnsetType
 from geltrun.model.arrays import IntArray
 from geltrun.model.errors import InputError
 from geltrun.model.scenario import Fault, Scenario
+from geltrun.model.spelling import fold_spelling
 from geltrun.model.topology import Routers, Topology, list_member_names
 from geltrun.model.traffic import Demands, TrafficSeries
 
@@ -48,7 +50,7 @@ class Alignment:
                 "deployed site cannot be removed, so list it in sites.csv even without links"
             )
         _check_routers(deployed, export)
-        export = _respell_circuit_ids(deployed, export)
+        export = respell_names(deployed, export)
         site_index = _match_names(deployed.site_names, export.site_names)
         router_index = _match_names(deployed.router_names, export.router_names)
         indexes = site_index, router_index, _match_links(deployed, export)
@@ -92,18 +94,26 @@ def _check_routers(deployed: Topology, export: Topology) -> None:
             )
 
 
-def _respell_circuit_ids(deployed: Topology, export: Topology) -> Topology:
-    """pandas writes the ID "7" as "7.0". Whether ``import`` keeps that depends on other rows."""
-    absent_ids = deployed.circuit_links.keys() - export.circuit_links.keys()
-    circuit_ids = {
-        link: spelling
-        for name, link in export.circuit_links.items()
-        if (number := name.removesuffix(".0")).isdecimal() and name not in deployed.circuit_links
-        for spelling in absent_ids & {number, f"{number}.0"}
-    }
-    if not circuit_ids:
+def respell_names(deployed: Topology, export: Topology) -> Topology:
+    """Give the groups and circuit IDs of ``export`` their deployed spellings, which drains follow.
+
+    For example, pandas writes "7" as "7.0" once another row of that column is blank.
+    """
+    new_ids = _match_spellings(deployed.circuit_links, export.circuit_links)
+    new_groups = _match_spellings(deployed.group_links, export.group_links)
+    if not (new_ids or new_groups):
         return export
-    return replace(export, circuit_ids=(export.circuit_ids or {}) | circuit_ids)
+    circuit_ids = {link: new_ids.get(name, name) for name, link in export.circuit_links.items()}
+    groups = sorted((new_groups.get(name, name), e) for name, e in export.group_links.items())
+    return replace(export, circuit_ids=circuit_ids or UNSET, risk_groups=dict(groups) or UNSET)
+
+
+def _match_spellings(deployed_names: Collection[str], names: Collection[str]) -> dict[str, str]:
+    """Return, by new name, the one deployed name that ``names`` lacks and that is spelled alike."""
+    matches = defaultdict[str, tuple[list[str], list[str]]](lambda: ([], []))
+    for name in set(names).symmetric_difference(deployed_names):
+        matches[fold_spelling(name)][name in deployed_names].append(name)
+    return {new[0]: old[0] for new, old in matches.values() if len(new) == len(old) == 1}
 
 
 def _match_names(deployed_names: tuple[str, ...], names: tuple[str, ...]) -> IntArray:

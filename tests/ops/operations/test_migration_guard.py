@@ -9,6 +9,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from geltrun.api import read_cluster_state
 from geltrun.model.errors import InputError
 from geltrun.model.migration import Step
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
@@ -176,6 +177,16 @@ def test_second_directory_follows_a_migration_whose_files_it_has(
     shutil.copytree(catalog.find_active_directory(), directory / "migration" / name)
     run_operation(command.format(directory))
     assert DeploymentCatalog(directory / "deployment").find_active_directory().name == name
+
+
+def test_second_directory_plans_from_a_deployment_that_it_lacks(
+    cluster, catalog, run_operation, tmp_path
+):
+    ignore = shutil.ignore_patterns("nodes", "logs", ".staging-*")
+    directory = shutil.copytree(cluster.directory, tmp_path / "second", ignore=ignore)
+    run_operation("circuit resize CLUSTER 2 --capacity-gbps 555")
+    deployment = read_cluster_state(directory).options["deployment"]
+    assert deployment.deployment_id == catalog.find_active_directory().name
 
 
 def test_restored_directory_refuses_a_deployment_that_predates_a_resize(

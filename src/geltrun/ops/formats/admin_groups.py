@@ -9,7 +9,8 @@ from dataclasses import replace
 from pathlib import Path
 
 from geltrun.model.limits import MAX_SITE_NAME_LENGTH
-from geltrun.ops.formats.table import MISSING_VALUES, Row, strip_zero_fraction
+from geltrun.model.spelling import strip_zero_fraction
+from geltrun.ops.formats.table import MISSING_VALUES, Row
 from geltrun.ops.formats.topology_csv import HEX_MASK, split_tags
 
 _DECIMAL_MASK = re.compile(rf"[0-9]{{1,{MAX_SITE_NAME_LENGTH}}}")

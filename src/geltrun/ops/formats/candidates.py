@@ -5,9 +5,9 @@ from pathlib import Path
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.errors import InputError
+from geltrun.model.spelling import fold_spelling
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.router_import import list_device_names
-from geltrun.ops.formats.table import fold_spelling
 from geltrun.ops.formats.topology_csv import parse_link_costs, read_link_costs, read_topology
 from geltrun.ops.formats.topology_import import TopologyOptions, import_topology_rows
 from geltrun.te.offline.circuits import Circuit, list_circuits

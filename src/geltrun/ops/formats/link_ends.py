@@ -9,9 +9,10 @@ from pathlib import Path
 import numpy as np
 
 from geltrun.model.errors import InputError
+from geltrun.model.spelling import fold_spelling
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.columns import format_names
-from geltrun.ops.formats.table import Row, fold_spelling
+from geltrun.ops.formats.table import Row
 
 END_COLUMNS = ("source", "target")
 DEVICE_COLUMNS = ("source_router", "target_router")

@@ -15,7 +15,8 @@ from geltrun.model.policy import (
     OperatorPolicy,
     SitePairs,
 )
-from geltrun.ops.formats.table import fold_spelling, normalize_cell
+from geltrun.model.spelling import fold_spelling
+from geltrun.ops.formats.table import normalize_cell
 from geltrun.ops.formats.toml_files import build_integer_type, convert_table, read_toml
 from geltrun.ops.formats.topology_csv import CONTROL_CHARACTER
 

@@ -13,9 +13,10 @@ import numpy as np
 
 from geltrun.model import limits
 from geltrun.model.errors import InputError
+from geltrun.model.spelling import fold_spelling
 from geltrun.model.topology import Routers, Topology
 from geltrun.ops.formats.columns import format_names
-from geltrun.ops.formats.table import MISSING_VALUES, Row, fold_spelling, record_spelling
+from geltrun.ops.formats.table import MISSING_VALUES, Row, record_spelling
 from geltrun.ops.formats.topology_csv import (
     Site,
     index_members,

@@ -27,8 +27,9 @@ from geltrun.model.scenario import (
     TelemetryModel,
     TelemetrySettings,
 )
+from geltrun.model.spelling import fold_spelling
 from geltrun.model.topology import Topology
-from geltrun.ops.formats.table import fold_spelling, normalize_cell, read_text
+from geltrun.ops.formats.table import normalize_cell, read_text
 from geltrun.ops.formats.toml_files import build_integer_type, convert_table, read_toml
 from geltrun.ops.formats.topology_csv import ROUTERS_FILE_NAME, read_topology, write_topology
 from geltrun.ops.formats.traffic_npz import read_traffic, write_traffic

@@ -11,10 +11,11 @@ from dataclasses import dataclass
 from itertools import chain, compress, islice, repeat
 from pathlib import Path
 from typing import NamedTuple
-from unicodedata import category, normalize
+from unicodedata import normalize
 
 from geltrun.model.errors import InputError
 from geltrun.model.limits import check_count
+from geltrun.model.spelling import fold_spelling
 from geltrun.ops.formats.columns import Schema, normalize_header
 from geltrun.ops.formats.units import Quantity
 from geltrun.storage.files import read_file
@@ -147,25 +148,11 @@ def normalize_cell(text: str, column: str = "") -> str:
     return text[1:] if text.startswith("'") and FORMULA.match(text, 1) else text
 
 
-def fold_spelling(name: str) -> str:
-    """Return one key for names that differ only in case, width, a final "." or ".0", repeated
-    spaces or invisible characters.
-    """
-    if not name.isascii():
-        name = normalize("NFKC", "".join(each for each in name if category(each) != "Cf"))
-    return strip_zero_fraction(" ".join(name.casefold().split()).rstrip("."))
-
-
 def record_spelling(spellings: dict[str, str], row: Row, column: str, name: str) -> None:
     """Add ``name`` to ``spellings``, by folded spelling. A second spelling would split it."""
     spelling = spellings.setdefault(fold_spelling(name), name)
     if spelling != name:
         raise row.build_error(column, f"{spelling!r}, as in an earlier row")
-
-
-def strip_zero_fraction(name: str) -> str:
-    """Return "2" for "2.0", which is how pandas writes an integer column that has a blank."""
-    return name[:-2] if name.endswith(".0") and name[:-2].isdecimal() else name
 
 
 def write_table(path: Path, columns: Mapping[str, Iterable[object]]) -> None:

@@ -14,6 +14,7 @@ from msgspec import UNSET, UnsetType
 from geltrun.model import limits
 from geltrun.model.arrays import FloatArray
 from geltrun.model.errors import InputError
+from geltrun.model.spelling import fold_spelling
 from geltrun.model.topology import Routers, Topology
 from geltrun.ops.formats.columns import (
     ROUTER_FIELDS,
@@ -23,14 +24,7 @@ from geltrun.ops.formats.columns import (
     Schema,
     format_names,
 )
-from geltrun.ops.formats.table import (
-    MISSING_VALUES,
-    Row,
-    fold_spelling,
-    limit_rows,
-    read_table,
-    write_table,
-)
+from geltrun.ops.formats.table import MISSING_VALUES, Row, limit_rows, read_table, write_table
 
 ROUTERS_FILE_NAME = "routers.csv"
 LINK_COLUMNS = ("source", "target", "capacity_gbps", "latency_ms")

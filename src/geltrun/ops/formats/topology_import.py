@@ -14,6 +14,7 @@ import numpy as np
 from geltrun.model import limits
 from geltrun.model.errors import InputError
 from geltrun.model.geography import FIBER_KM_PER_MS, estimate_latency_ms
+from geltrun.model.spelling import fold_spelling, strip_zero_fraction
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.admin_groups import convert_admin_groups
 from geltrun.ops.formats.columns import format_names, log_count, normalize_header
@@ -26,13 +27,7 @@ from geltrun.ops.formats.link_ends import (
     select_router_ends,
 )
 from geltrun.ops.formats.router_import import connect_devices, group_routers
-from geltrun.ops.formats.table import (
-    MISSING_VALUES,
-    Row,
-    fold_spelling,
-    record_spelling,
-    strip_zero_fraction,
-)
+from geltrun.ops.formats.table import MISSING_VALUES, Row, record_spelling
 from geltrun.ops.formats.topology_csv import (
     Link,
     Site,

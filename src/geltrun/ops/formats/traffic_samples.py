@@ -14,11 +14,11 @@ import numpy as np
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.classes import CLASS_NAMES, NO_CLASSES, TrafficClass
 from geltrun.model.errors import InputError
+from geltrun.model.spelling import fold_spelling
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries, compute_pair_keys, split_pair_keys
 from geltrun.ops.formats.columns import format_names
 from geltrun.ops.formats.poll_matrix import FileLayout, PollMatrix, PollOptions, Samples
-from geltrun.ops.formats.table import fold_spelling
 from geltrun.ops.formats.topology_csv import index_names
 
 logger = logging.getLogger(__name__)

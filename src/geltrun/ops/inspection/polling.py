@@ -16,7 +16,7 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
 
 from geltrun.model.arrays import resize_with_zeros
-from geltrun.model.deployment import Network
+from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
 from geltrun.model.intent import Intent, IntentKind, IntentRecord
 from geltrun.model.link_state import LinkState, LinkStateDatabase
@@ -29,8 +29,8 @@ from geltrun.node.frames.sockets import raise_descriptor_limit
 from geltrun.node.transport import OBSERVER, Connector
 from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot, omit_self_demand
 from geltrun.protocols.rpc.clients import RouterClient, fetch_controller_state
-from geltrun.protocols.rpc.deployment_files import fetch_file
-from geltrun.storage.deployment import list_node_files
+from geltrun.protocols.rpc.deployment_files import download_deployment, fetch_file
+from geltrun.storage.deployment import MANIFEST_NAME, list_node_files, read_deployment
 from geltrun.storage.run_directory import RunDirectory
 from geltrun.storage.selection import DeploymentCatalog, list_mirrors
 
@@ -90,6 +90,22 @@ async def _fetch_cluster(
             cluster = Cluster.from_directory(first.directory, directory)
             return cluster if cluster.share.size else None  # Reads it before the files are deleted.
     return None
+
+
+async def load_deployment(cluster: Cluster) -> Deployment:
+    """Read all of the cluster's deployment, from a mirror if its directory lacks that."""
+    if cluster.deployment_directory.exists():  # A poller has deleted its partial copy.
+        return read_deployment(cluster.deployment_directory)
+    connector = Connector.from_directory(cluster.directory, OBSERVER)
+    for mirror in list_mirrors(cluster.network):
+        with suppress(grpc.aio.AioRpcError, InputError, OSError):
+            async with NodeChannel(connector, mirror) as channel:
+                await fetch_file(channel, cluster.deployment_id, MANIFEST_NAME, BASE_TIMEOUT_S)
+                return (await download_deployment(channel, cluster.deployment_id))[0]
+    raise InputError(
+        f"the routers run deployment {cluster.deployment_id}, which this directory lacks and cannot"
+        " fetch from a mirror; copy migration/ from the operator's directory"
+    )
 
 
 class Poller:

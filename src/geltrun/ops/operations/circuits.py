@@ -13,8 +13,9 @@ from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_NAME_LENGTH, check_count
+from geltrun.model.spelling import fold_spelling
 from geltrun.model.topology import Topology
-from geltrun.ops.formats.table import fold_spelling, normalize_cell
+from geltrun.ops.formats.table import normalize_cell
 from geltrun.ops.formats.topology_csv import CONTROL_CHARACTER, GROUP_SEPARATOR, split_tags
 from geltrun.te.provision.forecast import redivide_forecast
 from geltrun.te.provision.pipeline import MIN_PARALLEL_PATH_COUNT
