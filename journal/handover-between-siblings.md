@@ -69,7 +69,6 @@ Its planned weights must now fit (`test_a_returning_router_gets_its_planned_allo
 
 ## Costs
 
-Each router of the site gets up to four more plans. If the only controller stops inside a return's handover, the returning router keeps the smaller allowance until a controller starts or the leases end.
-A tester showed that on processes: 53 of 80 Gbps, where the code without handovers carried all. It has a strict xfail. We kept the handover, since that needs a crash in one given second, and every return lost 30 Gbit without it.
-A fix needs plans with a second, timed allowance, and reservations for both.
+Each router of the site gets up to four more plans. If the only controller stops inside a return's handover, the returning router keeps the smaller allowance.
+A tester showed that on processes: 53 of 80 Gbps, where the code without handovers carried all. The routers now [finish the handover](bugs/controller-stops-during-handover.md) after 8 s.
 The guard still predicts only settled states.

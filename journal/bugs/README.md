@@ -715,3 +715,7 @@
 - [An undeclared cache read as 0 after each restart of its agent](undeclared-cache-is-idle-after-restart.md)
 - [`plan CLUSTER` failed in a second operator's directory](plan-fails-in-second-directory.md)
 - [A group that an export respelled lost its drain](respelled-group-loses-its-drain.md)
+- [A controller that stopped during a handover left a site throttled](controller-stops-during-handover.md)
+- [Heirs with slow devices inherited only in part](slow-heirs-inherit-in-part.md)
+- [An assumed even division throttled a site's busy router](even-division-throttles-busy-router.md)
+- [The report of a new pair made planning fail](report-of-new-pair-fails-planning.md)

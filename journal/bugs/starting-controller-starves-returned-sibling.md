@@ -13,6 +13,6 @@ Dividing every estimate evenly would have brought back [an earlier bug](uneven-i
 
 The first fix lacked the condition on the reads. A model that tested it restarted an agent and the controller of a site with 70 and 10 Gbps, and the busy router admitted 54 Gbps for 15 s.
 
-**Cost.** If a router has almost none of its site's traffic, and one of its links changed in the 30 s before a controller's start, that site is planned evenly until the next reads.
+**Cost.** If a router has almost none of its site's traffic, and one of its links changed in the 30 s before a controller's start, that site is planned evenly [until its readings contradict that](even-division-throttles-busy-router.md).
 
 **Test.** `test_a_controller_that_starts_after_a_return_plans_for_both_siblings`, `test_a_controller_that_starts_after_a_change_of_links_keeps_an_uneven_division`, and the case `sites/starting-controller-starves-returned-sibling`.

@@ -140,7 +140,6 @@ def test_a_returning_router_gets_its_planned_allowance_although_its_backup_path_
     assert measure_loss(cluster, max_limit_gbps=200).sum() < 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a controller ends a handover")
 def test_a_controller_that_stops_during_a_handover_leaves_the_planned_allowances():
     cluster = start_cluster(0, 80)
     set_drain(cluster, True)
@@ -150,4 +149,22 @@ def test_a_controller_that_stops_during_a_handover_leaves_the_planned_allowances
     cluster.stop_controllers()
     cluster.run_seconds(20)
     assert cluster.get_offered_rates(0).any()
+    assert cluster.compute_admitted_gbps() == pytest.approx(80)
+
+
+@pytest.mark.parametrize("change", ["drain", "undrain", "return"])
+def test_routers_finish_a_handover_of_classes_whose_controller_has_stopped(change):
+    cluster = start_cluster(60, 20)
+    if change == "return":
+        cluster.stop_router(0)
+        cluster.run_seconds(20)
+        cluster.start_router(0)
+    else:
+        set_drain(cluster, True)
+    if change == "undrain":
+        cluster.run_seconds(20)
+        set_drain(cluster, False)
+    cluster.run_seconds(0.6)
+    cluster.stop_controllers()
+    measure_loss(cluster, 10)
     assert cluster.compute_admitted_gbps() == pytest.approx(80)

@@ -106,13 +106,24 @@ def test_an_invalid_or_outdated_report_changes_no_estimate(key, rate_gbps, time_
     assert get_rates(estimator) == pytest.approx([2])
 
 
+def test_a_report_of_a_pair_without_any_read_gives_a_finite_deviation():
+    estimator, key = start_estimator(), 2 * CLASS_COUNT + TrafficClass.DEFAULT
+    assert estimator.apply_steps(0, StepReport(25, ((key, 10.0),)), 25)
+    assert get_rates(estimator) == pytest.approx([10, 2])
+    assert np.isfinite(estimator.compute_estimate(0).log_deviation).all()
+
+
+def test_a_complete_report_changes_no_measured_estimate():
+    assert not start_estimator().apply_steps(0, StepReport(25, ((KEY, 10.0),), True), 25)
+
+
 def test_a_matrix_that_bypasses_the_estimator_ignores_reports():
     estimator = start_estimator()
     estimator.update(DemandView(0, build_estimate({(0, 3): 4}).demands))
     assert not estimator.apply_steps(0, StepReport(25, ((KEY, 10.0),)), 25)
 
 
-@pytest.mark.parametrize("report", [None, StepReport(7.5, ((1, 0.0), (KEY, 2.5)))])
+@pytest.mark.parametrize("report", [None, StepReport(7.5, ((1, 0.0), (KEY, 2.5)), True)])
 def test_a_status_keeps_its_report_on_the_wire(report):
     status = RouterStatus(0, "test", 1, 1, 1, ForwardingKind.PLAN, 1.0, 2.0, ())
     assert decode_status(encode_status(replace(status, step_report=report))).step_report == report

@@ -298,5 +298,6 @@ def test_largest_valid_plan_fits_the_limit_of_its_network():
     policies = PolicyTable(indexes, np.ones(count), paths, weight, indexes)
     routing = Routing(policies, Allowance.from_dense(np.ones(topology.arc_count)))
     plan = Plan("0" * 16, 1, 3, 2**62, 2**62, 2**40, 1.0, 1.0, 2**63, routing)
+    plan = replace(plan, settled_allowance=routing.allowance)
     size = encode_request(replace(plan, drained_links=tuple(range(topology.link_count)))).ByteSize()
     assert size <= compute_max_plan_bytes(network) < 1.1 * size

@@ -93,6 +93,7 @@ def compute_hub_limit(router):
         ({"safe_at_s": 1500.0}, Refusal.OVER_LIMIT),
         ({"safe_at_s": np.nan}, Refusal.MALFORMED),
         ({"drained_links": (99,)}, Refusal.MALFORMED),
+        ({"settled_allowance": Allowance(np.int32([99]), np.zeros(1))}, Refusal.MALFORMED),
         (change_policies(endpoint=np.array([1, 0])), Refusal.MALFORMED),
         (change_policies(endpoint=np.arange(5)), Refusal.OVER_LIMIT),
         (change_policies(rate_limit_gbps=np.array([1.0])), Refusal.MALFORMED),

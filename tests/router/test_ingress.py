@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from checking.siblings import build_sibling_network
+from geltrun.model.flows import TrafficReading
 from geltrun.model.ingress import IngressState, IngressTimeline
 from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, Version
 from geltrun.model.link_state import LinkStateDatabase
@@ -186,3 +187,63 @@ def test_a_controller_that_starts_after_a_change_of_links_keeps_an_uneven_divisi
     for _ in range(20):
         cluster.run_seconds(1)
         assert cluster.compute_admitted_gbps() == pytest.approx(80)
+
+
+def deliver_short_readings(cluster, read_rates, is_cached=False):
+    """A driver has them at all times, and the emulator only at the start of a traffic row."""
+    for index, router in list(cluster.routers.items()):
+        reading = TrafficReading(cluster.scheduler.now_s, read_rates(index), is_cached)
+        router.receive_short_reading(reading)
+    deliver_next = partial(deliver_short_readings, cluster, read_rates, is_cached)
+    cluster.scheduler.call_later(0.5, deliver_next)
+
+
+def test_cached_readings_do_not_undo_the_division_for_a_returned_router():
+    cluster = SimulatedSites(build_scenario(SHARED_LINKS, {("a", "d"): 80}))
+    cluster.write_flag(IntentKind.ROUTER_DRAIN, 1, duration_s=30)
+    cached_gbps = {index: cluster.get_offered_rates(index) for index in cluster.routers}
+    deliver_short_readings(cluster, cached_gbps.get, is_cached=True)
+    cluster.write_flag(IntentKind.ROUTER_DRAIN, 1, False, duration_s=8)
+    assert cluster.get_offered_rates(1).any()
+    assert cluster.compute_admitted_gbps() == pytest.approx(80)
+
+
+def return_idle_router(fraction, has_controller, monkeypatch):
+    """Router 1 gets only ``fraction`` of its site's traffic."""
+
+    def get_fractions(timeline, time_s, *_):
+        own_fraction = fraction * timeline.get_state(time_s)[1]
+        return np.array([1 - own_fraction, own_fraction, 1, 1])
+
+    for name in "get_fractions", "compute_mean_fractions":
+        monkeypatch.setattr(IngressTimeline, name, get_fractions)
+    cluster = SimulatedSites(build_scenario(SHARED_LINKS, {("a", "d"): 80}))
+    cluster.run_seconds(CYCLE_S)
+    deliver_short_readings(cluster, cluster.get_offered_rates)
+    if not has_controller:
+        cluster.stop_controllers()
+    cluster.stop_router(1)
+    cluster.run_seconds(10 * has_controller)
+    cluster.start_router(1)
+    if not has_controller:
+        cluster.run_seconds(8)
+        cluster.start_controller(cluster.machines[NodeId(Role.CONTROLLER, 0)])
+    return cluster
+
+
+@pytest.mark.parametrize(("fraction", "has_controller"), [(0.0, False), (0.0, True), (0.125, True)])
+def test_the_readings_correct_an_even_division_that_the_traffic_does_not_follow(
+    fraction, has_controller, monkeypatch
+):
+    cluster = return_idle_router(fraction, has_controller, monkeypatch)
+    cluster.run_seconds(6)
+    for _ in range(20):
+        cluster.run_seconds(1)
+        assert cluster.compute_admitted_gbps() == pytest.approx(80)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first plan divides it evenly")
+def test_the_return_of_an_idle_router_throttles_no_sibling(monkeypatch):
+    cluster = return_idle_router(0.0, True, monkeypatch)
+    cluster.run_seconds(3)
+    assert cluster.compute_admitted_gbps() == pytest.approx(80)

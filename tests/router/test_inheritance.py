@@ -24,10 +24,22 @@ from tests.intent_writes import build_write
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
 
+class SlowDevice:
+    def __init__(self, cluster, router):
+        self._cluster, self._router, self.duration_s = cluster, router, 0.001
+
+    def is_running(self):
+        return True
+
+    def start_apply(self, _):
+        finish_apply = partial(self._cluster.routers[self._router].finish_apply, "")
+        self._cluster.scheduler.call_later(self.duration_s, finish_apply)
+
+
 class Site:
     """The site with the most routers. ``absent`` is the first of them."""
 
-    def __init__(self, has_controllers=False, slices=()):
+    def __init__(self, has_controllers=False, slices=(), has_devices=False):
         scenario, self.deployment = build_sibling_network(3)
         self.topology = topology = scenario.topology
         self.absent, *self.heirs = topology.find_site_routers(topology.site_router_count.argmax())
@@ -35,6 +47,9 @@ class Site:
         self.environment, settings = ScriptedEnvironment(), replace(SETTINGS, interval_s=40.0)
         inputs = scenario, self.deployment, settings, slices or [self.slice_index], self.environment
         self.cluster = cluster = CheckedCluster(*inputs, Controller)
+        for node, machine in cluster.machines.items():
+            if has_devices and node.role is Role.ROUTER:
+                machine.device = SlowDevice(cluster, node.index)
         cluster.start_nodes()
         (self.controller,) = cluster.controllers[self.slice_index]
         for (controller,) in () if has_controllers else list(cluster.controllers.values()):
@@ -49,6 +64,15 @@ class Site:
 
     def get_safe_allowance(self, router):
         return self.deployment.safe_routings[router].allowance.to_dense(self.topology.arc_count)
+
+    def set_drain(self, router, is_set=True, sequence=1):
+        heir = self.cluster.routers[self.heirs[-1]]
+        write = build_write(IntentKind.ROUTER_DRAIN, router, is_set, sequence)
+        heir.run_step(partial(heir.core.receive_intent, write))
+
+    def have_heirs_inherited(self):
+        inheritances = (self.cluster.routers[e].core.forwarding.inheritance for e in self.heirs)
+        return all(each.absent_routers or each.inherited_part for each in inheritances)
 
     def list_inheritances(self):
         return {router.core.forwarding.inheritance for router in self.cluster.routers.values()}
@@ -84,8 +108,7 @@ def test_heirs_inherit_from_a_sibling_that_fails_together_with_a_neighbour(has_p
     for router in site.absent, min(set(heads) - set(site.heirs)):
         site.stop_router(router)
     run_seconds(site.cluster, 7)
-    inheritances = [site.cluster.routers[heir].core.forwarding.inheritance for heir in site.heirs]
-    assert all(each.absent_routers or each.inherited_part for each in inheritances)
+    assert site.have_heirs_inherited()
 
 
 @pytest.mark.parametrize("have_heirs_failed", [False, True])
@@ -268,7 +291,6 @@ def test_a_failure_beside_a_working_controller_floods_no_claim():
     assert not site.cluster.routers[site.heirs[0]].synchronizer.database.share_records
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a failed sibling has heirs")
 def test_heirs_divide_the_planned_allowance_of_a_drained_sibling():
     site = Site(has_controllers=True)
     site.cluster.stop_controller(site.controller)
@@ -278,3 +300,55 @@ def test_heirs_divide_the_planned_allowance_of_a_drained_sibling():
     heir.run_step(partial(heir.core.receive_intent, write))
     run_seconds(site.cluster, 10)
     assert sum(site.get_allowance(heir).sum() for heir in site.heirs) > 1.1 * total
+
+
+def test_an_undrained_router_regains_its_planned_allowance_while_other_heirs_keep_claiming():
+    site = Site(has_controllers=True)
+    site.cluster.stop_controller(site.controller)
+    routers = site.absent, site.heirs[0]
+    planned_allowance = site.get_allowance(site.absent)
+    for router in routers:
+        site.set_drain(router)
+    run_seconds(site.cluster, 10)
+    assert site.get_allowance(site.absent).sum() < 2 * RESIDUAL_FRACTION * planned_allowance.sum()
+    site.set_drain(site.absent, False, sequence=2)
+    run_seconds(site.cluster, 0.9)
+    assert site.get_allowance(site.absent) == pytest.approx(planned_allowance)
+    assert site.cluster.routers[site.heirs[-1]].core.forwarding.inheritance.inherited_part
+
+
+def test_a_drain_and_a_reboot_beside_a_working_controller_flood_no_claim():
+    site = Site(has_controllers=True)
+    site.set_drain(site.absent)
+    for router in site.absent, site.heirs[0]:
+        run_seconds(site.cluster, 10)
+        site.cluster.crash_process(site.cluster.routers[router], 0.1)
+    run_seconds(site.cluster, 10)
+    assert not site.cluster.routers[site.heirs[-1]].synchronizer.database.share_records
+
+
+def test_heirs_whose_devices_take_three_seconds_all_inherit():
+    site = Site(has_controllers=True, has_devices=True)
+    site.cluster.stop_controller(site.controller)
+    for heir in site.heirs:
+        site.cluster.routers[heir].machine.device.duration_s = 3.0
+    site.stop_router(site.absent)
+    run_seconds(site.cluster, 25)
+    for _ in range(10):
+        run_seconds(site.cluster, 1)
+        assert site.have_heirs_inherited()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no plan there shows a controller")
+def test_heirs_inherit_from_a_drained_sibling_in_a_frozen_slice():
+    site = Site(has_controllers=True)
+    heir, write = (
+        site.cluster.routers[site.heirs[0]],
+        build_write(IntentKind.FREEZE, site.slice_index),
+    )
+    heir.run_step(partial(heir.core.receive_intent, write))
+    run_seconds(site.cluster, 1)
+    site.cluster.stop_controller(site.controller)
+    site.set_drain(site.absent)
+    run_seconds(site.cluster, 10)
+    assert site.have_heirs_inherited()

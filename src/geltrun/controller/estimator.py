@@ -20,7 +20,8 @@ Steps. A router's report of a step replaces the level. An increment that began b
 no measurement.
 
 Siblings. When a router leaves or enters service, each total of its site is divided anew at once.
-The counters would show that move 10 to 20 s late, so it counts as a step.
+The counters would show that move 10 to 20 s late, so it counts as a step. Until then, a router's
+complete report replaces that assumption if it contradicts it.
 """
 
 import math
@@ -34,7 +35,12 @@ from geltrun.controller.trend import TrendTracker, compute_groups
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.deployment import ControllerConfig
-from geltrun.model.ingress import MAX_MOVE_DURATION_S, compute_ingress_fractions, redivide_demands
+from geltrun.model.ingress import (
+    MAX_DIVISION_ERROR,
+    MAX_MOVE_DURATION_S,
+    compute_ingress_fractions,
+    redivide_demands,
+)
 from geltrun.model.messages import StepReport
 from geltrun.model.traffic import (
     BYTES_PER_GIGABIT,
@@ -107,6 +113,7 @@ class Estimator:
             topology.router_count,
         )
         self._is_in_service: BoolArray = np.ones(topology.router_count, bool)
+        self._divided_at_s = np.full(topology.router_count, -np.inf)  # by source; scenario time
         self._view: DemandView | None = None
         self._trend = TrendTracker(topology.router_count)
         # By source: the time of its last step report, the pairs' keys and their earlier filters.
@@ -137,6 +144,8 @@ class Estimator:
         is_valid = (column >= 0) & (target < self._topology.site_count) & (rate_gbps >= 0)
         is_valid &= self._has_classes | (pair_class == TrafficClass.DEFAULT)
         if self._view is not None or not is_valid.any():
+            return False
+        if report.is_complete and not self._is_division_wrong(source, rate_gbps.sum(), time_s):
             return False
         key = compute_pair_keys(np.full_like(target, source), target, pair_class.astype(np.int8))
         pairs = self._register_pairs(key[is_valid])
@@ -185,6 +194,13 @@ class Estimator:
         margin_gbps = _MAX_SETTLED_FRACTION * even_gbps
         return np.asarray(is_selected & ((gbps < margin_gbps) | (change_gbps > margin_gbps)))
 
+    def _is_division_wrong(self, source: int, reported_gbps: float, time_s: float) -> bool:
+        """Return whether the router's estimate is still an assumption, and far from its reading."""
+        measured_at_s = self._divided_at_s[source] + MAX_MOVE_DURATION_S + 2 * MIN_READ_INTERVAL_S
+        assumed_gbps = self._filter["level_gbps"][self._pairs.source == source].sum()
+        is_close = math.isclose(assumed_gbps, reported_gbps, rel_tol=MAX_DIVISION_ERROR)
+        return bool(time_s < measured_at_s and self._is_in_service[source] and not is_close)
+
     def _sum_router_rates(
         self, routers: Collection[int], rate_gbps: FloatArray
     ) -> tuple[BoolArray, FloatArray, FloatArray]:
@@ -202,6 +218,7 @@ class Estimator:
         is_affected = (has_changed & (topology.site_router_count > 1))[topology.router_site]
         if not is_affected.any():
             return False
+        self._divided_at_s[is_affected] = time_s
         pairs = np.flatnonzero(is_affected[self._pairs.source])
         is_active = state["omission_count"][pairs] < _MAX_OMISSION_COUNT
         levels = self._pairs.select_pairs(pairs).build_demands(
@@ -500,7 +517,8 @@ def _read_filters(
         level_gbps[pair] = state["level_gbps"] * (state["omission_count"] < _MAX_OMISSION_COUNT)
         variance = max(state["variance"], _NOISE_VARIANCE)
         missed_cycles = cycle - trusted_reads[pair]["time_s"] / interval_s
-        variance *= 1 + max(missed_cycles, 0.0) * _compute_gain(variance) ** 2
+        if missed_cycles > 0:  # It is NaN for a pair that has a reported step, and no read yet.
+            variance *= 1 + missed_cycles * _compute_gain(variance) ** 2
         log_deviation[pair] = min(math.sqrt(variance), _MAX_LOG_DEVIATION)
         if state["measurement_count"] == 0:
             log_deviation[pair] = _UNMEASURED_LOG_DEVIATION

@@ -9,7 +9,8 @@ its *future* traffic. So the site's routers pool their allowances, and on each a
 3. the rest of the present traffic;
 4. the rest of the future traffic.
 
-No arc's total changes, and no path does. See journal/handover-between-siblings.md.
+No arc's total changes, and no path does. The plans also name the *settled* allowances, so that the
+routers can finish a handover whose controller stops. See journal/handover-between-siblings.md.
 """
 
 import math
@@ -65,6 +66,7 @@ class Handover:
         self._left_at_s: dict[int, float] = previous._left_at_s if previous else {}
         self._divisions: dict[_Move, _Division] = {}
         self.routings: dict[int, Routing] = {}  # by router
+        self.settled_allowances: dict[int, Allowance] = {}  # of the same routers
         self.returning_routers: set[int] = set()  # those that have had one of them
         self.next_deadline_s = math.inf
 
@@ -88,6 +90,7 @@ class Handover:
         if self._result.matrix_gbps is None or not topology.has_routers:
             return False
         routings: dict[int, Routing] = {}
+        self.settled_allowances = {}
         for site in set(topology.router_site[[*self._returned_at_s, *self._left_at_s]].tolist()):
             members = frozenset(filter(self._is_in_service, topology.find_site_routers(site)))
             future = members.difference(self._left_at_s)
@@ -99,6 +102,9 @@ class Handover:
                 present = present.difference(e for e, t in self._returned_at_s.items() if now_s < t)
                 division = self._get_division(_Move(members, present, future))
             routings |= division.routings
+            settled = self._get_division(_Move(members, future, future)).routings
+            settled = settled or self._result.routings
+            self.settled_allowances |= {e: settled[e].allowance for e in division.routings}
         times_s = [*self._left_at_s.values(), *self._returned_at_s.values()]
         times_s += (time_s + metering_s for time_s in self._returned_at_s.values())
         times_s = [time_s for time_s in times_s if time_s > now_s and routings]

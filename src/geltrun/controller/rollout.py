@@ -17,6 +17,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
 import numpy as np
+from msgspec import UNSET
 
 from geltrun.controller.election import Election, ElectionState
 from geltrun.controller.handover import Handover
@@ -28,6 +29,7 @@ from geltrun.model.events import RolloutFinished
 from geltrun.model.link_state import LinkState
 from geltrun.model.plan import Allowance, ForwardingKind, Plan, Routing
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings, Mode
+from geltrun.model.software import SOFTWARE_VERSION
 
 # A further partial grant must halve a router's shortfall and add this fraction of its target.
 # Otherwise each late acknowledgment would cost every router a plan.
@@ -283,6 +285,9 @@ class Rollout:
         status = self._election.sessions[router].status
         assert status is not None, "a fenced router has replied"
         is_budgeted = self._settings.mode is Mode.BUDGETED
+        settled = self._handover.settled_allowances.get(router, allowance)
+        # An earlier version would drop the field, and log another digest of the plan.
+        is_temporary = settled is not allowance and status.software_version == SOFTWARE_VERSION
         return Plan(
             deployment_id=self._config.deployment_id,
             slice_index=self._config.slice_index,
@@ -295,6 +300,7 @@ class Rollout:
             boot_nonce=status.boot_nonce,
             routing=Routing(self._targets[router].policies, allowance),
             drained_links=self._drained_links,
+            settled_allowance=settled if is_temporary else UNSET,
         )
 
     def _compute_bridge_time(self, router: int) -> float:

@@ -80,6 +80,7 @@ class TrafficReading:
 
     arrives_at_s: float
     rate_gbps: FloatArray  # [site] or [class, site], by endpoint; NaN where lost
+    is_cached: bool = False  # it is from a device's cached counters, and may be many seconds old
 
 
 @dataclass(frozen=True, eq=False)

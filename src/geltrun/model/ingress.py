@@ -21,6 +21,9 @@ from geltrun.model.traffic import Demands, Pairs
 # Scenario seconds from a router's leaving or entering service until its part of the traffic moves.
 MOVE_DELAY_S = 1.0
 MAX_MOVE_DURATION_S = 2 + MOVE_DELAY_S  # a router enters service only once it has a plan
+# Of the larger one. If a router's readings and its assumed part of a site's traffic differ by more,
+# the assumption was wrong.
+MAX_DIVISION_ERROR = 0.2
 MAX_CACHED_SITE_COUNT = 256
 _OTHER_SITE = -1  # stands for the routers of all other sites
 

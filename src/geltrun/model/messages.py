@@ -199,6 +199,7 @@ class StepReport:
 
     time_s: float  # when the router had the last of them
     rates_gbps: tuple[tuple[int, float], ...]  # (endpoint * CLASS_COUNT + class, rate), ascending
+    is_complete: bool = False  # it has all pairs instead, since they contradict a new plan
 
 
 @dataclass(frozen=True)

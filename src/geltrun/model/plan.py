@@ -9,6 +9,7 @@ from functools import cached_property
 from typing import TypeVar
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, replace_values, sum_by_index
 from geltrun.model.classes import (
@@ -208,6 +209,9 @@ class Plan:
     boot_nonce: int  # the router's, as last reported to the controller
     routing: Routing
     drained_links: tuple[int, ...] = ()  # the allowance is a fraction of capacity without these
+    # In a handover, the allowance that the controller will send once the traffic has moved. It
+    # grants nothing; see ``router.inheritance``. ``UNSET`` leaves the digest as in version 0.6.0.
+    settled_allowance: Allowance | UnsetType = UNSET
 
 
 class ForwardingKind(StrEnum):

@@ -100,7 +100,7 @@ class DriverAdapter:
         if not (self._has_reading or np.isnan(rate_gbps).all()):
             self._has_reading = True
             self.receive_reading(rate_gbps)
-        self.receive_short_reading(TrafficReading(counted_at_s, rate_gbps))
+        self.receive_short_reading(TrafficReading(counted_at_s, rate_gbps, cached_gbps is not None))
         is_comparable = self._offered_gbps.ndim == rate_gbps.ndim
         last_gbps = (
             resize_with_zeros(self._offered_gbps, rate_gbps.shape[-1]) if is_comparable else 0

@@ -14,7 +14,7 @@ the bundle, and the heir learns that the router has not accepted it. A device wh
 stopped learns nothing, so a heal also awaits the named routers' echoes. The states of an heir::
 
     idle --a sibling has been out of service for the delay--> request --confirmed--> claim
-    claim --unconfirmed for the timeout--> request
+    claim --refused by a reachable router for the timeout--> request
     request, claim --other absent routers, a plan, a migration or a resynchronization--> idle
 
 A *request* names no router and limits none, so a slice whose controller works is not disturbed.
@@ -25,6 +25,11 @@ with a *declaration* of its plan's allowance, and holds at most that, whatever p
 it knows a plan claim. So the remainder of the share is free, whatever a controller has sent. Heirs
 have accepted each other's claims, so each divides its remainder by at least their number. No router
 takes part once a controller has fenced it or sent it a plan since the failure.
+
+A plan claim also follows traffic that has moved between two reachable siblings: after a drain, or
+in a handover that its controller has not finished. The router that the traffic has left then
+declares less than its plan's allowance. No declaration changes while a plan claim relies on it. A
+router that needs another one accepts nothing, until the heirs have withdrawn their claims.
 
 See journal/sibling-inheritance.md.
 """
@@ -64,6 +69,8 @@ CONFIRMATION_TIMEOUT_S = 3 * FLOODING_BOUND_S
 RELEASE_DELAY_S = 2 * FLOODING_BOUND_S
 # A working controller has fenced the routers by then, to revoke the failed one.
 PLAN_REQUEST_DELAY_S = 4 * FLOODING_BOUND_S
+# By then it has ended a handover, or sent the plan for a drain, which waits up to 5 s for loans.
+MOVE_REQUEST_DELAY_S = 2 * PLAN_REQUEST_DELAY_S
 
 # Version 0.6.0 reads these as a request and as a claim. It declares nothing, so it confirms no plan
 # request, and a plan claim limits it only if the claim names it.
@@ -133,19 +140,25 @@ class SiblingClaims:
         self.next_deadline_s = math.inf
         self._unreachable_since_s: dict[int, float] = {}  # by heir
         self._named: tuple[int, ...] = ()  # the payload of its claim
+        self._request_delay_s = REQUEST_DELAY_S  # for that
         self._claim: ShareRecord | None = None  # the request or claim for that
-        self._waiting_since_s = math.inf  # for the request, or for the claim's confirmation
+        self._request_id = 0  # of the request before that claim
+        self._waiting_since_s = math.inf  # for the request, or for a refusal of the claim to end
         self._progress: tuple[int, int] | None = None  # the record's election ID and version
         self._controlled_at_s = -math.inf  # when those last changed
         self._failed_siblings: set[int] = set()
         self._failed_at_s: dict[int, float] = {}  # by heir with a plan; when its sibling failed
+        self._drained_routers: frozenset[int] = frozenset()
+        self._unplanned_drains: set[int] = set()  # siblings drained since the last fence or plan
 
     def advance(
         self, config: RouterConfig, record: RouterRecord, admits_traffic: bool, now_s: float
     ) -> None:
         self.next_deadline_s, kind = math.inf, record.get_lease_state(now_s)[0]
         if (progress := (record.election_id, record.version)) != (self._progress or progress):
-            self._controlled_at_s = now_s
+            self._controlled_at_s, self._unplanned_drains = now_s, set()
+            if self._named[:1] == (_PLAN_CLAIM_MARK,):
+                self._advance_own_claim(config, (), now_s)
         self._progress, claims = progress, self._follow_claims(config, now_s)
         names = [_decode_integers(claim.payload) for claim in claims]
         is_claimed = any(self._router in each for each in names)
@@ -153,13 +166,23 @@ class SiblingClaims:
         plan = record.plan if kind is ForwardingKind.PLAN and not config.other else None
         plan = plan if plan and plan.deployment_id == config.deployment_id else None
         self._follow_failures(config, claims, now_s)
+        self._follow_drains(config, admits_traffic, now_s)
+        needed = self._compute_declaration(config, plan, claims) if plan and claims else ()
+        declared = self._get_acceptance(self._router).declaration
+        if is_outdated := bool(needed and declared and needed != declared):
+            plan = None
         named: tuple[int, ...] = ()
         if kind is ForwardingKind.SAFE and admits_traffic and not is_claimed:
-            named = self._find_absent_routers(config)
-        elif plan and admits_traffic and not is_limited and self._is_uncontrolled(self._router):
-            named = self._build_plan_claim(config)
+            named, self._request_delay_s = self._find_absent_routers(config), REQUEST_DELAY_S
+        elif plan and admits_traffic and not is_limited:
+            has_failure = self._is_uncontrolled(self._router)
+            self._request_delay_s = PLAN_REQUEST_DELAY_S if has_failure else MOVE_REQUEST_DELAY_S
+            if has_failure or self._has_gained_traffic(config, plan):
+                named = self._build_plan_claim(config)
         is_confirmed = self._advance_own_claim(config, named, now_s)
         declaration = self._accept_claims(config, claims, kind, plan, now_s)
+        if is_outdated and not declaration:  # The next step accepts the requests.
+            self.next_deadline_s = now_s
         self.inheritance = Inheritance(is_limited, is_claimed, declaration=declaration)
         if is_confirmed and named[0] == _PLAN_CLAIM_MARK:
             part = self._compute_inherited_part(config, claims)
@@ -182,6 +205,37 @@ class SiblingClaims:
             is_new = not siblings <= self._failed_siblings
             self._failed_at_s[self._router] = now_s if is_new else previous[self._router]
         self._failed_siblings = siblings
+
+    def _follow_drains(self, config: RouterConfig, admits_traffic: bool, now_s: float) -> None:
+        """A drain that the router learns of in a synchronization may be older than its plan."""
+        previous, routers = self._drained_routers, self._database.link_state.withdrawn_routers
+        if routers == previous:
+            return
+        if admits_traffic:
+            self._unplanned_drains |= config.sibling_fractions.keys() & routers - previous
+        self._unplanned_drains &= routers
+        self._drained_routers = routers
+        has_undrain = not (previous - routers).isdisjoint(_list_members(config))
+        if has_undrain and self._claim and _is_plan_claim(self._claim):
+            self._flood_claim(_PLAN_REQUEST, now_s)  # That router needs a new declaration.
+
+    def _has_gained_traffic(self, config: RouterConfig, plan: Plan) -> bool:
+        """Return whether traffic has moved here from a sibling, and ``plan`` predates that.
+
+        The controller of a frozen slice sends no plan for a drain, although it runs.
+        """
+        if _is_growing(plan):
+            return self._router not in self._database.link_state.withdrawn_routers
+        is_frozen = config.slice_index in self._database.intent.frozen_slices
+        return bool(self._unplanned_drains and not is_frozen and self._find_absent_routers(config))
+
+    def _compute_declaration(
+        self, config: RouterConfig, plan: Plan, claims: list[ShareRecord]
+    ) -> Declaration:
+        heirs = {claim.origin for claim in claims if _is_for_plans(claim)}
+        has_heir = not heirs.isdisjoint(config.sibling_fractions)
+        is_drained = self._router in self._database.link_state.withdrawn_routers
+        return _declare_plan(plan, config, has_heir, is_drained)
 
     def _find_unreachable_siblings(self, config: RouterConfig) -> set[int]:
         if config.other or not (config.sibling_fractions and self._database.link_state.down_links):
@@ -229,7 +283,7 @@ class SiblingClaims:
         if not any(map(_is_plan_claim, claims + own_claims)):
             declaration = ()
         elif plan and not declaration and any(map(_is_plan_claim, accepted_claims + own_claims)):
-            declaration = declare_allowance(plan.routing.allowance, config.share)
+            declaration = self._compute_declaration(config, plan, claims)
         claim_ids = sorted(claim.claim_id for claim in accepted_claims)
         if any(claim.payload == _PLAN_REQUEST for claim in accepted_claims):
             claim_ids.append(_PLAN_CLAIM_MARK)
@@ -278,22 +332,33 @@ class SiblingClaims:
                 self._flood_record(RecordKind.CLAIM, b"", now_s)
         if not named:
             return False
-        request, delay_s = encode_value(()), REQUEST_DELAY_S
-        if named[0] == _PLAN_CLAIM_MARK:
-            request, delay_s = _PLAN_REQUEST, PLAN_REQUEST_DELAY_S
+        request = _PLAN_REQUEST if named[0] == _PLAN_CLAIM_MARK else encode_value(())
         self._waiting_since_s = since_s = min(self._waiting_since_s, now_s)
         if self._claim is None:
-            if self._has_elapsed(since_s + delay_s, now_s):
+            if self._has_elapsed(since_s + self._request_delay_s, now_s):
                 self._flood_claim(request, now_s)
         elif not _decode_integers(self._claim.payload):
             if self._is_confirmed(config, self._claim):
+                self._request_id = self._claim.claim_id
                 self._flood_claim(encode_value(named), now_s)
         elif self._is_confirmed(config, self._claim):
             self._waiting_since_s = math.inf
             return True
+        elif not self._is_refused(config, self._claim):
+            self._waiting_since_s = math.inf
         elif self._has_elapsed(since_s + CONFIRMATION_TIMEOUT_S, now_s):
             self._flood_claim(request, now_s)
         return False
+
+    def _is_refused(self, config: RouterConfig, claim: ShareRecord) -> bool:
+        """A router that still accepts the request has yet to answer. Its device may be slow."""
+        is_reachable = self._database.find_reachable_routers(self._router)
+        acceptances = (
+            self._get_acceptance(router)
+            for router in _list_members(config)
+            if router != self._router and is_reachable[router]
+        )
+        return not all(e.confirms(claim) or self._request_id in e.claim_ids for e in acceptances)
 
     def _is_confirmed(self, config: RouterConfig, claim: ShareRecord) -> bool:
         database, claim_id = self._database, claim.claim_id
@@ -353,6 +418,25 @@ class _Acceptance(NamedTuple):
 
 def list_claimed_routers(claim: ShareRecord) -> list[int]:
     return [router for router in _decode_integers(claim.payload) if router >= 0]
+
+
+def _is_growing(plan: Plan) -> bool:
+    """Return whether ``plan`` is that of a handover, for a router that gains allowance after it."""
+    settled, held = plan.settled_allowance, plan.routing.allowance
+    return bool(settled and settled.fraction.sum() > held.fraction.sum())
+
+
+@lru_cache(maxsize=16)
+def _declare_plan(
+    plan: Plan, config: RouterConfig, has_heir: bool, is_drained: bool
+) -> Declaration:
+    """``has_heir`` means that a sibling has a plan claim or a request for one."""
+    allowance = plan.routing.allowance
+    if has_heir and is_drained:
+        allowance = Allowance(allowance.arc, RESIDUAL_FRACTION * allowance.fraction)
+    elif has_heir and plan.settled_allowance and not _is_growing(plan):
+        allowance = allowance.compute_minimum(plan.settled_allowance)
+    return declare_allowance(allowance, config.share)
 
 
 def _is_plan_claim(claim: ShareRecord) -> bool:

@@ -216,6 +216,8 @@ class Sequencer:
 
     def receive_short_reading(self, reading: TrafficReading, now_s: float) -> None:
         self.steps.record_short_reading(reading)
+        if self._router.config.sibling_fractions and not reading.is_cached:
+            self.steps.check_plan(self._router.forwarding.get_leased_plan())
         if self.share_agent:
             self.share_agent.record_short_reading(reading.rate_gbps, now_s)
 

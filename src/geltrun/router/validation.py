@@ -14,7 +14,7 @@ from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import shorten_message
 from geltrun.model.limits import MAX_PATHS_PER_POLICY
 from geltrun.model.messages import Fence, Refusal
-from geltrun.model.plan import Allowance, Plan, PolicyTable
+from geltrun.model.plan import NO_ALLOWANCE, Allowance, Plan, PolicyTable
 from geltrun.model.settings import ClusterSettings, Mode
 
 
@@ -49,6 +49,7 @@ def validate_plan(
     The policies of the ``accepted`` plan are not checked again.
     """
     policies, network = plan.routing.policies, config.network
+    settled_allowance = plan.settled_allowance or NO_ALLOWANCE
     if not (math.isfinite(plan.bridge_at_s) and plan.bridge_at_s <= plan.safe_at_s):
         raise RefusalError(
             Refusal.MALFORMED,
@@ -60,6 +61,7 @@ def validate_plan(
         ("paths", len(policies.weight), len(policies.endpoint) * MAX_PATHS_PER_POLICY),
         ("segments", len(policies.paths.arc), len(policies.weight) * network.max_segment_depth),
         ("allowance arcs", len(plan.routing.allowance.arc), network.topology.arc_count),
+        ("settled allowance arcs", len(settled_allowance.arc), network.topology.arc_count),
         ("drained links", len(plan.drained_links), network.topology.link_count),
     ):
         if count > max_count:
@@ -72,6 +74,8 @@ def validate_plan(
         _validate_policies(policies, config)
         _validate_segment_lists(policies, config)
     _validate_allowance(plan.routing.allowance, config)
+    if plan.settled_allowance:
+        _validate_allowance(plan.settled_allowance, config)
     if settings.mode is Mode.BUDGETED:
         limit_gbps = policies.rate_limit_gbps
         _check_all("rate_limit_gbps", limit_gbps, limit_gbps < np.inf, "finite", Refusal.OVER_LIMIT)

@@ -46,6 +46,12 @@ def test_a_plan_omits_the_policies_of_an_acknowledged_one(refusal, has_policies)
     exchange_messages(client, server, SECOND_PLAN, build_reply())
 
 
+def test_only_the_plan_of_a_handover_has_a_settled_allowance_in_its_digest():
+    plan = replace(PLAN, settled_allowance=PLAN.routing.allowance)
+    exchange_messages(ClientState(), ServerState(), plan, build_reply())
+    assert [b"settled_allowance" in encode_value(each) for each in (PLAN, plan)] == [False, True]
+
+
 def test_a_router_of_version_0_5_0_is_sent_whole_plans():
     _, client = ClientState().decode_reply(PLAN, encode_reply(build_reply()))
     assert client.encode_request(SECOND_PLAN).plan.HasField("policies")

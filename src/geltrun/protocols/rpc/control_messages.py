@@ -12,6 +12,7 @@ from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
+from msgspec import UNSET
 
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import Network
@@ -67,7 +68,7 @@ def compute_max_plan_bytes(network: Network, path_count: int = MAX_PATHS_PER_POL
     topology = network.topology
     policy_bytes = 20 + path_count * (8 + 4 * network.max_segment_depth)
     array_bytes = CLASS_COUNT * topology.site_count * policy_bytes
-    return array_bytes + 12 * topology.arc_count + 3 * topology.link_count + 1024
+    return array_bytes + 24 * topology.arc_count + 3 * topology.link_count + 1024
 
 
 def encode_request(request: RouterRequest, has_policies: bool = True) -> control_pb2.RouterRequest:
@@ -79,7 +80,10 @@ def encode_request(request: RouterRequest, has_policies: bool = True) -> control
         return control_pb2.RouterRequest(fence=fence)
     policies = _encode_policies(request.routing.policies) if has_policies else None
     allowance = _encode_allowance(request.routing.allowance)
-    plan = encode_fields(request, control_pb2.Plan, policies=policies, allowance=allowance)
+    settled = _encode_allowance(request.settled_allowance) if request.settled_allowance else None
+    plan = encode_fields(
+        request, control_pb2.Plan, policies=policies, allowance=allowance, settled_allowance=settled
+    )
     return control_pb2.RouterRequest(plan=plan)
 
 
@@ -101,7 +105,11 @@ def decode_request(
     routing = Routing(
         policies or _decode_policies(plan.policies), _decode_allowance(plan.allowance)
     )
-    return decode_fields(plan, Plan, routing=routing, drained_links=tuple(plan.drained_links))
+    is_handover, links = plan.HasField("settled_allowance"), tuple(plan.drained_links)
+    settled = _decode_allowance(plan.settled_allowance) if is_handover else UNSET
+    return decode_fields(
+        plan, Plan, routing=routing, drained_links=links, settled_allowance=settled
+    )
 
 
 def encode_reply(reply: RouterReply) -> control_pb2.RouterReply:
@@ -134,7 +142,7 @@ def decode_reply(message: control_pb2.RouterReply) -> RouterReply:
 def encode_status(status: RouterStatus) -> control_pb2.RouterStatus:
     kind, entries = f"FORWARDING_KIND_{status.kind.name}", status.advertisements
     steps = status.step_report
-    step_report = steps and {"time_s": steps.time_s, "rates_gbps": dict(steps.rates_gbps)}
+    step_report = steps and vars(steps) | {"rates_gbps": dict(steps.rates_gbps)}
     message = encode_fields(
         status, control_pb2.RouterStatus, kind=kind, step_report=step_report, **NO_ADVERTISEMENTS
     )
@@ -147,7 +155,9 @@ def decode_status(message: control_pb2.RouterStatus) -> RouterStatus:
     has_heartbeat = message.HasField("heartbeat_age_s")
     is_resumable = message.HasField("resumable_bridge_at_s")
     steps = message.step_report
-    step_report = StepReport(steps.time_s, tuple(sorted(steps.rates_gbps.items())))
+    step_report = decode_fields(
+        steps, StepReport, rates_gbps=tuple(sorted(steps.rates_gbps.items()))
+    )
     return decode_fields(
         message,
         RouterStatus,

@@ -81,7 +81,7 @@ class Allowance(_message.Message):
     def __init__(self, arc: _Optional[bytes] = ..., fraction: _Optional[bytes] = ...) -> None: ...
 
 class Plan(_message.Message):
-    __slots__ = ("deployment_id", "slice_index", "headend", "election_id", "version", "cycle", "bridge_at_s", "safe_at_s", "boot_nonce", "policies", "allowance", "drained_links")
+    __slots__ = ("deployment_id", "slice_index", "headend", "election_id", "version", "cycle", "bridge_at_s", "safe_at_s", "boot_nonce", "policies", "allowance", "drained_links", "settled_allowance")
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     SLICE_INDEX_FIELD_NUMBER: _ClassVar[int]
     HEADEND_FIELD_NUMBER: _ClassVar[int]
@@ -94,6 +94,7 @@ class Plan(_message.Message):
     POLICIES_FIELD_NUMBER: _ClassVar[int]
     ALLOWANCE_FIELD_NUMBER: _ClassVar[int]
     DRAINED_LINKS_FIELD_NUMBER: _ClassVar[int]
+    SETTLED_ALLOWANCE_FIELD_NUMBER: _ClassVar[int]
     deployment_id: str
     slice_index: int
     headend: int
@@ -106,7 +107,8 @@ class Plan(_message.Message):
     policies: PolicyTable
     allowance: Allowance
     drained_links: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., cycle: _Optional[int] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., boot_nonce: _Optional[int] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., drained_links: _Optional[_Iterable[int]] = ...) -> None: ...
+    settled_allowance: Allowance
+    def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., cycle: _Optional[int] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., boot_nonce: _Optional[int] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., drained_links: _Optional[_Iterable[int]] = ..., settled_allowance: _Optional[_Union[Allowance, _Mapping]] = ...) -> None: ...
 
 class Fence(_message.Message):
     __slots__ = ("deployment_id", "slice_index", "headend", "election_id", "previous_election_id", "request_id", "generation", "next_generation_id", "active_election_id", "heartbeat_at_s", "announce_until_s", "may_be_volatile", "resumed_boot_nonce")
@@ -277,7 +279,7 @@ class WatchStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class StepReport(_message.Message):
-    __slots__ = ("time_s", "rates_gbps")
+    __slots__ = ("time_s", "rates_gbps", "is_complete")
     class RatesGbpsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -287,9 +289,11 @@ class StepReport(_message.Message):
         def __init__(self, key: _Optional[int] = ..., value: _Optional[float] = ...) -> None: ...
     TIME_S_FIELD_NUMBER: _ClassVar[int]
     RATES_GBPS_FIELD_NUMBER: _ClassVar[int]
+    IS_COMPLETE_FIELD_NUMBER: _ClassVar[int]
     time_s: float
     rates_gbps: _containers.ScalarMap[int, float]
-    def __init__(self, time_s: _Optional[float] = ..., rates_gbps: _Optional[_Mapping[int, float]] = ...) -> None: ...
+    is_complete: bool
+    def __init__(self, time_s: _Optional[float] = ..., rates_gbps: _Optional[_Mapping[int, float]] = ..., is_complete: bool = ...) -> None: ...
 
 class RouterStatus(_message.Message):
     __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units", "abstains", "generations", "heartbeat_age_s", "step_report", "loan_revocations", "grant_resets", "frozen_shares", "share_records", "has_failed_write", "resumable_bridge_at_s", "has_idle_plan")
