@@ -29,7 +29,6 @@ from experiments.promises.commands import GELTRUN, Operator
 from experiments.promises.policies import add_tags, write_policies
 from experiments.promises.recording import Record, poll_cluster
 from geltrun.lab.generator.classes import assign_classes
-from geltrun.lab.generator.dynamics import add_shift
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.model.node import Role
@@ -40,8 +39,8 @@ from geltrun.ops.formats.scenario import write_scenario
 from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import RunDirectory
 
-CYCLE_S, CYCLE_COUNT, REFERENCE_CYCLE_COUNT = 45, 14, 4
-SHIFT_PERIOD_CYCLES, SHIFT_FACTORS = 6, (1.3, 0.7)  # of the even and the odd slices
+CYCLE_S, CYCLE_COUNT, REFERENCE_CYCLE_COUNT = 45, 17, 4
+SHIFTED_CYCLES, SHIFT_FACTORS = slice(9, 15), (1.3, 0.7)  # of the even and the odd slices
 UNCONTROLLED_SLICE, FROZEN_SLICE, REGION_FRACTION = 0, 6, 0.07
 # Shard 0 has the controllers, and the routers that fail outside a region.
 POLL_INTERVALS_S, INTENT_POLL_INTERVAL_S = (0.4, 2.0, 2.0), 6.0  # [shard]
@@ -91,17 +90,17 @@ def list_faults(network, seed):
     add_faults(power_loss, hubs[:1], 65, 83)  # Its siblings inherit while plans are in force.
     add_faults(power_loss, hubs[-1:], 188, 203)  # They inherit on safe plans.
     cut = min(topology.group_links.values(), key=lambda links: abs(len(links) - 20))
-    add_faults(FaultKind.LINK_DOWN, cut, 247, 277)
-    add_faults(power_loss, list_redundant_routers(network, 5)[:1], 255, 275)
-    add_faults(FaultKind.ROUTER_DISK_LOSS, draw_routers(4), 290, 293)
-    add_faults(FaultKind.ROUTER_PAUSE, draw_routers(7), 305, 320)
-    add_faults(FaultKind.CONTROLLER_KILL, [4], 330, 360)
-    add_faults(FaultKind.ROUTER_RESTART, draw_routers(1, 4, FROZEN_SLICE), 333, 338)
-    add_faults(power_loss, find_region(topology, 1), 370, 400)
+    add_faults(FaultKind.LINK_DOWN, cut, 382, 412)
+    add_faults(power_loss, list_redundant_routers(network, 5)[:1], 390, 410)
+    add_faults(FaultKind.ROUTER_DISK_LOSS, draw_routers(4), 425, 428)
+    add_faults(FaultKind.ROUTER_PAUSE, draw_routers(7), 440, 455)
+    add_faults(FaultKind.CONTROLLER_KILL, [4], 465, 495)
+    add_faults(FaultKind.ROUTER_RESTART, draw_routers(1, 4, FROZEN_SLICE), 468, 473)
+    add_faults(power_loss, find_region(topology, 1), 505, 535)
     add_faults(
-        FaultKind.LINK_DOWN, find_boundary_links(topology, find_region(topology, -1)), 455, 480
+        FaultKind.LINK_DOWN, find_boundary_links(topology, find_region(topology, -1)), 590, 615
     )
-    add_faults(FaultKind.SHARE_OUTAGE, [2], 540, 570)
+    add_faults(FaultKind.SHARE_OUTAGE, [2], 675, 705)
     return tuple(faults)
 
 
@@ -116,8 +115,10 @@ def prepare_inputs(root, seed, router_count):
     network, topology = read_network(root / "deployment"), scenario.topology
     site_factor = np.empty(topology.site_count)
     site_factor[topology.router_site] = np.array(SHIFT_FACTORS)[network.router_slice % 2]
-    scenario = replace(scenario, traffic=replace(scenario.traffic, interval_s=float(CYCLE_S)))
-    scenario = add_shift(scenario, site_factor[scenario.traffic.source], SHIFT_PERIOD_CYCLES)
+    rate_gbps = scenario.traffic.rate_gbps.copy()
+    rate_gbps[SHIFTED_CYCLES] *= site_factor[scenario.traffic.source]
+    traffic = replace(scenario.traffic, rate_gbps=rate_gbps, interval_s=float(CYCLE_S))
+    scenario = replace(scenario, traffic=traffic)
     faults = list_faults(network, seed)
     scenario = replace(scenario, faults=faults, controllers_per_slice=len(CONTROLLER_HOSTS))
     write_scenario(scenario, root / "scenario")
@@ -178,21 +179,21 @@ async def send_commands(directory, network, record):
         await operator.repeat_command(f"un{name}", target)
 
     async def drain_routers():
-        for start_s, slice_index in ((228, 7), (420, 1), (580, 5)):
+        for start_s, slice_index in ((222, 7), (555, 1)):
             name = topology.router_names[list_redundant_routers(network, slice_index)[-1]]
-            await apply_and_reverse(start_s, 15, "drain --router", name)
+            await apply_and_reverse(start_s, 45, "drain --router", name)
 
     async def change_network():
         group = min(topology.group_links, key=lambda name: abs(len(topology.group_links[name]) - 8))
         site = topology.site_names[np.argsort(np.bincount(topology.arc_head_site))[60]]
-        await apply_and_reverse(235, 20, "drain --group", group)
-        await apply_and_reverse(285, 70, "freeze --slice", FROZEN_SLICE)
-        await apply_and_reverse(430, 15, "drain --site", site)
-        await apply_and_reverse(495, 15, "drain --link", 7)
-        await asyncio.sleep(epoch_s + 575 - time.time())
+        await apply_and_reverse(235, 15, "drain --group", group)
+        await apply_and_reverse(300, 90, "freeze --slice", FROZEN_SLICE)
+        await apply_and_reverse(520, 15, "drain --site", site)
         await send_with_retries("circuit resize --capacity-gbps=10", 20)
 
-    await asyncio.gather(drain_routers(), change_network())
+    async with asyncio.TaskGroup() as group:
+        group.create_task(drain_routers())
+        group.create_task(change_network())
 
 
 async def monitor_memory(settings, cycle_count):

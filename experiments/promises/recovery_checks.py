@@ -36,6 +36,12 @@ def has_plan(state):
     return state.status.kind == "plan" and admits_traffic(state)
 
 
+def has_drained_plan(audit, router, state):
+    """The plan of a drained router has no rate limit above 0."""
+    is_idle = state.status.kind == "plan" and not state.policies.rate_limit_gbps.any()
+    return is_idle and router in audit.find_intent(state.time_s)["router_drain"]
+
+
 def has_shares(audit, router, state):
     """Return whether the router admits traffic, and is on the floor of no arc that it reaches."""
     topology, units = audit.topology, state.status.granted_units
@@ -66,7 +72,9 @@ def list_recoveries(audit):
             end_s = min((f.start_s for f in faults if f.start_s >= started_at_s), default=math.inf)
             if period := [call for call in calls if start_s < call.sent_s < end_s]:
                 conditions = admits_traffic, has_plan, partial(has_shares, audit, router)
-                delays_s = (find_first_time(period, each) - start_s for each in conditions)
+                drained_at_s = find_first_time(period, partial(has_drained_plan, audit, router))
+                times_s = (min(find_first_time(period, each), drained_at_s) for each in conditions)
+                delays_s = (time_s - start_s for time_s in times_s)
                 yield Recovery(router, start_s, *delays_s)
 
 
@@ -141,7 +149,7 @@ def check_recovery_times(audit):
 
 
 def check_running_routers(audit):
-    """A router that admits traffic stops only through a fault of its own or of all neighbours"""
+    """A router that admits traffic stops only through its drain, its fault or all neighbours'"""
     topology = audit.topology
     for router, before, after in audit.list_transitions():
         if admits_traffic(before.reply):
@@ -152,6 +160,7 @@ def check_running_routers(audit):
             )
             is_held |= after.reply.status.boot_nonce != before.reply.status.boot_nonce
             is_held |= not after.reply.capacity_gbps.any()
+            is_held |= has_drained_plan(audit, router, after.reply)
             yield is_held, after.received_s, f"router-{router} stopped in {after.reply.status.kind}"
 
 
