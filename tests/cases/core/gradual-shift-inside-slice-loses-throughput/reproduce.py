@@ -1,7 +1,7 @@
 """B5: traffic moves smoothly between two routers of one slice, and always fits their link.
 
-The rates are opposite sine waves with a period of one cycle, and sum to 98 of 100 Gbps.
---control keeps them constant.
+The rates are opposite sine waves with a period of half a cycle, and sum to 98 of 100 Gbps.
+--control keeps them constant. With --slow the period is one cycle, and the result near 95%.
 """
 
 import math
@@ -18,8 +18,9 @@ from harness.scenario_cluster import (
 from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [("a", "p", 400, 5), ("b", "p", 400, 5), ("p", "c", 100, 5)]
-MEAN_GBPS, AMPLITUDE_GBPS, ROWS_PER_CYCLE = 49, 0 if IS_CONTROL else 40, 30
-SHIFTS_GBPS = [AMPLITUDE_GBPS * math.sin(math.tau * row / ROWS_PER_CYCLE) for row in range(180)]
+MEAN_GBPS, AMPLITUDE_GBPS = 49, 0 if IS_CONTROL else 40
+ROWS_PER_PERIOD = 30 if "--slow" in sys.argv else 15
+SHIFTS_GBPS = [AMPLITUDE_GBPS * math.sin(math.tau * row / ROWS_PER_PERIOD) for row in range(180)]
 TRAFFIC = {
     ("a", "c"): [MEAN_GBPS + shift_gbps for shift_gbps in SHIFTS_GBPS],
     ("b", "c"): [MEAN_GBPS - shift_gbps for shift_gbps in SHIFTS_GBPS],

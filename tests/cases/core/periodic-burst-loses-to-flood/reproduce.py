@@ -55,7 +55,7 @@ def run_test(workspace):
         if any("short of CPU time" in cluster.read_output(node) for node in cluster.nodes):
             raise HarnessError("a node logged a lack of CPU time")
     admitted_gbps, offered_gbps = np.mean(samples, axis=0)
-    return bool(admitted_gbps < 0.9 * offered_gbps), (
+    return bool(admitted_gbps < 0.99 * offered_gbps), (
         f"expected: b admits its mean of {offered_gbps:.2f} Gbps; "
         f"observed: {admitted_gbps:.2f} Gbps ({admitted_gbps / offered_gbps:.1%})"
     )

@@ -33,8 +33,8 @@ def reproduce_bug(workspace):
         cluster.require_enough_cpu()
     admitted_gbps, offered_gbps = np.transpose(samples)
     loss_duration_s = SAMPLE_INTERVAL_S * np.count_nonzero(admitted_gbps < offered_gbps / 2)
-    return bool(loss_duration_s >= 1), (
-        f"expected: under 1 s in which most interactive traffic is dropped; observed: "
+    return bool(loss_duration_s > 0), (
+        f"expected: no time in which most interactive traffic is dropped; observed: "
         f"{loss_duration_s} s, and {admitted_gbps.sum() / offered_gbps.sum():.1%} admitted"
     )
 

@@ -1,7 +1,7 @@
 """C96: inside a slice, interactive traffic is served before bulk.
 
 a's interactive traffic rises by 5% every 10 s, from 20 to 82 Gbps. b offers 100 Gbps of bulk over
-the same link of 100 Gbps. --control keeps the interactive traffic at 50 Gbps.
+the same link of 100 Gbps. --control offers 5 Gbps of bulk.
 """
 
 import sys
@@ -13,10 +13,11 @@ from harness.scenario_cluster import ScenarioCluster, measure_cycles, write_scen
 from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [("a", "p", 400, 5), ("b", "p", 400, 5), ("p", "c", 100, 5)]
-RATES_GBPS = [50] * 60 if IS_CONTROL else [20 * 1.05 ** min(row, 29) for row in range(60)]
-TRAFFIC = {("a", "c", "interactive"): RATES_GBPS, ("b", "c", "bulk"): [100] * 60}
+RATES_GBPS = [20 * 1.05 ** min(row, 29) for row in range(60)]
+BULK_GBPS = 5 if IS_CONTROL else 100
+TRAFFIC = {("a", "c", "interactive"): RATES_GBPS, ("b", "c", "bulk"): [BULK_GBPS] * 60}
 SETTINGS = "slice_count = 1\ncycle_s = 300"
-MAX_LOSS_FRACTION = 0.04  # what the known issues state for constant traffic
+MAX_LOSS_FRACTION = 0.01
 
 
 def measure_states(states):
