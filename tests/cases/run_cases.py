@@ -106,9 +106,8 @@ def run_case(
 ) -> tuple[str, Path | None]:
     """Return the verdict of `script`, and its log's path if that is not the expected one."""
     name = get_case_name(script)
-    dedicated_count, expected_verdicts = count_dedicated_cores(script), {"right"}
-    if entry := None if arguments.control else OPEN_CASES.get(name):
-        expected_verdicts = {"BUG", "right"} if entry.get("is_timing_dependent") else {"BUG"}
+    dedicated_count = count_dedicated_cores(script)
+    entry = None if arguments.control else OPEN_CASES.get(name)
     core_count = max(dedicated_count, arguments.cores_per_case)
     options = ["--control"] * arguments.control + f"{variant} {arguments.options}".split()
     log_path = arguments.output / f"{name.replace('/', '.')}{''.join(options)}.log"
@@ -118,7 +117,7 @@ def run_case(
         interpreter = ["sh"] if script.suffix == ".sh" else [sys.executable, "-B"]
         command = ["taskset", "-c", ",".join(map(str, cores)), *namespaces, *interpreter]
         verdict, cpu_s = run_script([*command, script, *options], log_path, arguments.timeout)
-    is_expected = verdict in expected_verdicts
+    is_expected = verdict == ("BUG" if entry else "right")
     label = verdict
     if entry:
         label += " (expected)" if is_expected else " (UNEXPECTED)"
