@@ -63,6 +63,7 @@ We expected damping to help, and tried three kinds in simulation: 48 sites, with
 The loss is the router's own traffic, not transit. On processes such a router needs 2 s to start and bring its links up, and then grants and a plan, so it admits almost nothing in its 3 s. No damping carries that traffic, and a hold-down loses more once the router is stable.
 On 10 cores, with the four busiest routers, the cycle carried 94.9 and 93.9% of central without a hold-down and 95.5% with one, and the next cycle 98.9, 98.8 and 98.3%. Those are single runs within the noise, so nothing was changed.
 What would help is a faster return. A hold-down of only those routers that never got a plan could still save CPU time; it was not tried.
+The simulation cannot show this bug, so it has no expected failure. A simulated start takes no CPU time: on five routers, the busiest admitted all of its traffic 0.5 s after each of five returns.
 
 ## The memory of 1,000 routers
 

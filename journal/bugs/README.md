@@ -719,3 +719,5 @@
 - [Heirs with slow devices inherited only in part](slow-heirs-inherit-in-part.md)
 - [An assumed even division throttled a site's busy router](even-division-throttles-busy-router.md)
 - [The report of a new pair made planning fail](report-of-new-pair-fails-planning.md)
+- [A router on the small side of a partition kept attracting its site's traffic](partitioned-router-attracts-traffic.md)
+- [A sibling that returned without a plan ended the other's loans](empty-sibling-halves-loans.md)

@@ -247,3 +247,18 @@ def test_the_return_of_an_idle_router_throttles_no_sibling(monkeypatch):
     cluster = return_idle_router(0.0, True, monkeypatch)
     cluster.run_seconds(3)
     assert cluster.compute_admitted_gbps() == pytest.approx(80)
+
+
+@pytest.mark.parametrize("has_controller", [False, True])
+def test_a_router_that_is_cut_off_with_another_site_leaves_the_traffic_to_its_sibling(
+    has_controller,
+):
+    links = [("x", "hub", 400), ("a1", "x", 400), ("a2", "hub", 400), ("hub", "d", 400)]
+    cluster = SimulatedSites(build_scenario(links, {("a", "d"): 80}))
+    if not has_controller:
+        cluster.stop_controllers()
+    for is_failed, expected_gbps in (True, [0, 80]), (False, [40, 40]):
+        cluster.link_layer.set_link_failure(0, is_failed)
+        cluster.run_seconds(10)
+        assert [cluster.get_offered_rates(e).sum() for e in (0, 1)] == pytest.approx(expected_gbps)
+        assert cluster.compute_admitted_gbps() == pytest.approx(80)

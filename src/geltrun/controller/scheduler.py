@@ -359,6 +359,9 @@ class PlanningScheduler:
                 self._is_planned[row] |= np.isin(self._network.topology.router_site, endpoint)
         if self._job:
             self._policy.record_result(self._job, result.routings)
+        if "has_failed" in result.diagnostics:  # The next read may give inputs that work.
+            failed_at_s = self._policy.start_times_s[-1] + self.solve_s
+            self._request_job(result.trigger, failed_at_s, MIN_READ_INTERVAL_S)
         if self._change:
             self._record_change(self._change, self._policy.start_times_s[-1])
         elif "link_state" in self._requests:

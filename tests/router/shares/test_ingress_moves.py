@@ -89,3 +89,18 @@ def test_the_return_of_an_idle_sibling_lowers_no_rate_of_the_other():
     cluster.start_router(A2)
     cluster.run_seconds(20)
     assert min(rates_gbps) > 72
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="link state alone dates a move")
+def test_a_sibling_that_returns_without_a_plan_ends_no_loan_of_the_other():
+    cluster = start_sites([LINKS[0], ("a2", "d", 100), *LINKS[2:]])
+    cluster.stop_router(A2)
+    cluster.run_seconds(30)
+    cluster.stop_controllers()
+    (previous_gbps,) = list_admitted_gbps(cluster, [A1], 1)
+    cluster.start_router(A2)
+    cluster.run_seconds(5)
+    admitted_gbps = list_admitted_gbps(cluster, [A1], 10)
+    if cluster.get_offered_rates(A2).any() or previous_gbps < 79:
+        pytest.fail("router a1 does not have and admit all traffic of its site")
+    assert min(admitted_gbps) > 79
