@@ -133,6 +133,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 ## Operations
 
 - [Random sequences of commands](command-sequences.md)
+- [Packing flows onto few paths](packing-few-paths.md)
 - [Detecting that a switch has lost its program](switch-change-detection.md)
 - [Restarting agents without throttling their devices](saved-shares.md)
 - [A drill of switch faults, and the policers' burst](switch-drill.md)

@@ -94,4 +94,4 @@ On c690c1a8 we ran one seed of each of the 24 networks with one path per policy 
 
 0.6.0's guard ignored the limit, which explains its lower count. The rise from 43 to 50 was not traced.
 
-**Not fixed.** The guard and the planner share that function, so a better rounding there would help both. But a more optimistic guard can also accept more losses, and there was no time to count both kinds again.
+The guard and the planner share that function. [A better rounding](packing-few-paths.md) has since lowered both counts, and fixed seeds 456, 795, 406 and 1078.

@@ -20,7 +20,6 @@
 - [A device with expired policies was shown as admitting traffic](expired-device-is-shown-as-admitting.md)
 - [Each change of link state deferred the end of the floor](floor-deadline-slides.md)
 - [A frozen slice lends too little](frozen-slice-lends-too-little.md)
-- [On a full XFS, a router took no plans despite its reserved space](full-xfs-stops-plans.md)
 - [A hung switch attracted traffic for 7.6 s](hung-switch-attracts-transit.md)
 - [A device that was behind exported no policer drops](lagging-device-hides-policer-metric.md)
 - [A short read failure misdated cached counters for a minute](read-gap-inflates-cached-rate.md)
@@ -722,3 +721,9 @@
 - [The report of a new pair made planning fail](report-of-new-pair-fails-planning.md)
 - [A router on the small side of a partition kept attracting its site's traffic](partitioned-router-attracts-traffic.md)
 - [A sibling that returned without a plan ended the other's loans](empty-sibling-halves-loans.md)
+- [A drained link carried traffic once its bundle gained a member](added-member-returns-drained-link-to-bundle.md)
+- [Holds outlasted an undrain of 0.6.0](downgrade-leaves-stale-holds.md)
+- [The guide's way back to 0.6.0 omitted the controllers' stores](controller-store-prevents-downgrade.md)
+- [With few paths per policy, commands lost more than predicted](heaviest-paths-lose-traffic.md)
+- [The guard rounded a safe plan into budget above the hard ceiling](guard-rounds-above-hard-ceiling.md)
+- [The guard gave away the safe allowance of a router that takes no plans](guard-ignores-reserved-safe-allowance.md)

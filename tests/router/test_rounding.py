@@ -1,5 +1,6 @@
 """Policies that are rounded to a device's limits stay inside their budget, and lose little."""
 
+from dataclasses import replace
 from itertools import product
 
 import numpy as np
@@ -31,9 +32,7 @@ def round_table(policies, budget_gbps, **limits):
     return round_policies(policies, DeviceLimits(**limits), policies.paths, rates_gbps)
 
 
-@pytest.mark.parametrize("seed", range(200))
-def test_any_rounded_table_satisfies_its_limits_and_its_budget(seed):
-    generator = np.random.default_rng(seed)
+def draw_table(generator):
     path_arcs = [
         [generator.permutation(ARC_COUNT)[:3].tolist() for _ in range(generator.integers(0, 9))]
         for _ in range(20)
@@ -42,6 +41,28 @@ def test_any_rounded_table_satisfies_its_limits_and_its_budget(seed):
     weights = generator.integers(0, 2**32, path_count) >> generator.integers(0, 40, path_count)
     policies = build_table(path_arcs, weights, generator.lognormal(0, 2, 20) * (np.arange(20) > 1))
     budget_gbps = compute_load(policies) * generator.choice([1.0, 1.0, 1.5], ARC_COUNT)
+    return policies, budget_gbps
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_any_table_that_changes_paths_satisfies_its_limits_and_its_budget(seed):
+    generator = np.random.default_rng(seed)
+    (policies, budget_gbps), max_count = draw_table(generator), 1 + seed % 2
+    policies = replace(policies, traffic_class=generator.integers(0, 3, 20, np.int8))
+    min_gbps, paths = generator.choice([0.0, 0.01, 1.0, 20.0]), policies.paths
+    limits = DeviceLimits(None, max_count, [None, 4, 256][seed % 3], min_gbps)
+    rates_gbps = budget_gbps, policies.rate_limit_gbps * generator.uniform(0, 2, 20)
+    planned = replace(policies, weight=generator.permutation(policies.weight))
+    rounded = round_policies(policies, limits, paths, rates_gbps, planned.compute_splits())
+    assert (compute_load(rounded) <= budget_gbps).all()
+    assert ((rounded.rate_limit_gbps == 0) | (rounded.rate_limit_gbps >= min_gbps)).all()
+    assert paths.sum_by_demand(1.0 * (rounded.weight > 0)).max() <= max_count
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_any_rounded_table_satisfies_its_limits_and_its_budget(seed):
+    generator = np.random.default_rng(seed)
+    policies, budget_gbps = draw_table(generator)
     bucket_count, max_count = [None, 1, 4, 64, 256][seed % 5], [1, 2, 64][seed % 3]
     min_gbps = generator.choice([0.0, 0.01, 1.0, 20.0])
 
@@ -89,6 +110,61 @@ def test_spare_budget_goes_to_the_higher_class_first():
     policies = build_table([[[0], [1]], [[0], [2]]], [3, 1, 3, 1], [40, 40], np.int8([2, 0]))
     rounded = round_table(policies, [70, 10, 10], bucket_count=1)
     assert rounded.rate_limit_gbps == pytest.approx([30, 40], rel=1e-6)
+
+
+def test_headroom_yields_to_traffic_that_has_lost_a_path():
+    policies = build_table([[[0]], [[0], [1]]], [1, 3, 1], [70, 40], np.int8([0, 1]))
+    rates_gbps = np.array([100.0, 10.0]), np.array([50.0, 40.0])
+    limits = DeviceLimits(max_paths_per_policy=1)
+    rounded = round_policies(policies, limits, policies.paths, rates_gbps)
+    assert rounded.rate_limit_gbps == pytest.approx([60, 40], rel=1e-6)
+
+
+def test_a_lower_class_yields_to_traffic_that_has_lost_a_path():
+    policies = build_table([[[0], [1]], [[0]]], [3, 1, 1], [40, 70], np.int8([0, 2]))
+    rounded = round_table(policies, [100, 10], max_paths_per_policy=1)
+    assert rounded.rate_limit_gbps == pytest.approx([40, 60], rel=1e-6)
+
+
+def test_a_lower_class_takes_the_budget_that_a_higher_one_cannot_use():
+    policies = build_table([[[0], [1]], [[1]]], [5, 1, 1], [120, 2], np.int8([1, 2]))
+    rates_gbps = np.array([100.0, 22.0]), np.array([150.0, 80.0])
+    limits = DeviceLimits(max_paths_per_policy=1)
+    rounded = round_policies(policies, limits, policies.paths, rates_gbps)
+    assert rounded.rate_limit_gbps == pytest.approx([100, 22], rel=1e-6)
+
+
+def test_a_policy_takes_a_lighter_path_that_admits_more():
+    policies = build_table([[[0], [1]]], [9, 1], [100])
+    rounded = round_table(policies, [90, 200], max_paths_per_policy=1)
+    assert rounded.compute_splits().tolist() == [0, 1]
+    assert rounded.rate_limit_gbps[0] == pytest.approx(100, rel=1e-6)
+
+
+def test_policies_keep_their_planned_paths_if_the_heaviest_admit_less():
+    policies = build_table([[[0], [1]]] * 2, [5, 4, 1, 5], [9, 6])
+    rates_gbps, limits = (
+        (np.array([6.0, 9.0]), np.array([9.0, 6.0])),
+        DeviceLimits(max_paths_per_policy=1),
+    )
+    rounded = round_policies(policies, limits, policies.paths, rates_gbps, np.array([0.0, 1, 1, 0]))
+    assert rounded.rate_limit_gbps == pytest.approx([9, 6], rel=1e-6)
+
+
+def test_a_lower_class_takes_the_path_that_a_higher_one_has_left():
+    policies = build_table([[[0], [1]]] * 2, [6, 4, 1, 0], [100, 40], np.int8([1, 2]))
+    rates_gbps = np.array([100.0, 40.0]), policies.rate_limit_gbps
+    limits = DeviceLimits(max_paths_per_policy=1)
+    rounded = round_policies(
+        policies, limits, policies.paths, rates_gbps, policies.compute_splits()
+    )
+    assert rounded.rate_limit_gbps == pytest.approx([100, 40], rel=1e-6)
+
+
+def test_a_policy_keeps_its_planned_path_if_a_wider_one_costs_a_lower_class_far_more():
+    policies = build_table([[[0], [1]], [[1]]], [99, 1, 1], [100, 100], np.int8([1, 2]))
+    rounded = round_table(policies, [99, 101], max_paths_per_policy=1)
+    assert rounded.rate_limit_gbps == pytest.approx([99, 100], rel=1e-6)
 
 
 def test_a_small_policy_gets_the_minimum_rate_from_a_large_one():

@@ -26,6 +26,7 @@ from geltrun.model.events import ControllerIdle, EventSink
 from geltrun.model.messages import NONCE_BITS, RouterRequest
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import Instance, NodeId, Role
+from geltrun.model.paths import PathSet
 from geltrun.model.plan import Plan
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import CounterReads, Telemetry
@@ -42,6 +43,7 @@ from geltrun.storage.deployment import read_controller_config
 from geltrun.storage.identifiers import read_identifiers
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.te.installed_routings import InstalledRoutings
+from geltrun.te.path_limit import limit_weighted_paths
 from geltrun.te.planner import Planner, PlanningError
 
 # The core retries on its own, shorter timers. This deadline only bounds the calls in flight.
@@ -375,6 +377,9 @@ def load_kernels(config: ControllerConfig, settings: ClusterSettings) -> None:
         rate_gbps = np.zeros(installed.paths.demand_count)
         installed.predict_loss(rate_gbps, installed.compute_budget(config.share))
         append_paths(installed.paths, installed.paths)
+    if max_count := network.max_paths_per_policy:  # The forecast may have needed no packing.
+        paths = PathSet.from_lists([[[arc] for arc in range(max_count + 1)]])
+        limit_weighted_paths(paths, np.ones((1, max_count + 1)), np.ones(max_count + 1), max_count)
     topology = network.topology  # Only a plan for an outage has backup policies.
     masks = np.zeros(topology.arc_count, bool), np.zeros(topology.site_count, bool)
     EnteringPathSearch(topology, topology.arc_latency_ms, 1, 1).find_paths(0, *masks)

@@ -28,6 +28,8 @@ class TrafficClass(IntEnum):
 
 
 CLASS_COUNT = len(TrafficClass)
+# By class, the cost of a lost Gbps where a limit on the paths of a policy forces a choice.
+CLASS_LOSS_COSTS = (19.0, 3.0, 1.0)
 CLASS_NAMES = tuple(traffic_class.name.lower() for traffic_class in TrafficClass)
 
 ClassArray: TypeAlias = IntArray | msgspec.UnsetType  # int8 values of TrafficClass

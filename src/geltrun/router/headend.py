@@ -71,6 +71,7 @@ def fit_policies(
     network: Network | None = None,
     unusable_links: frozenset[int] = frozenset(),
     is_closed: BoolArray | None = None,
+    limits: DeviceLimits = NO_LIMITS,
 ) -> PolicyTable:
     """Return policies that fit ``budget_gbps[arc]`` and admit the most, in order of class.
 
@@ -78,16 +79,18 @@ def fit_policies(
     ``network``, no ceiling applies and all paths count as equally long.
     ``unusable_links`` set their bundles' latency,
     for the bound of interactive traffic. The result is ``policies`` itself if nothing needs to
-    change. A path that ``is_closed`` gets no traffic.
+    change. A path that ``is_closed`` gets no traffic. A device with ``limits`` can take the result.
     """
     fitter = PolicyFitter(policies, network, is_closed)
     if np.isinf(budget_gbps).any():
-        return fitter.avoid_dead_arcs(fitter.select_capacity(budget_gbps))
+        policies = fitter.avoid_dead_arcs(fitter.select_capacity(budget_gbps))
+        return fitter.round_policies(policies, limits, None)
     fitter.set_offered(offered_gbps)
     ceiling, soft_fraction = fitter.select_ceilings(network.arc_ceilings) if network else (1, None)
     latency_ms = fitter.compute_latency(unusable_links)
     budget_gbps = ceiling * fitter.select_capacity(budget_gbps)
-    return fitter.fit_budget(budget_gbps, latency_ms, soft_fraction)
+    policies = fitter.fit_budget(budget_gbps, latency_ms, soft_fraction)
+    return fitter.round_policies(policies, limits, budget_gbps)
 
 
 class PolicyFitter:
@@ -261,7 +264,8 @@ class PolicyFitter:
             return policies
         if budget_gbps is None:
             return round_policies(policies, limits, self._paths)
-        return round_policies(policies, limits, self._paths, (budget_gbps, self.demand_gbps))
+        rates_gbps = budget_gbps, self.demand_gbps
+        return round_policies(policies, limits, self._paths, rates_gbps, self._split)
 
     def raise_limits(self, budget_gbps: FloatArray) -> PolicyTable:
         """Raise the rate limits into a budget that has grown since they were planned.

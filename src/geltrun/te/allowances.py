@@ -19,9 +19,10 @@ from geltrun.solver.compiled_paths import add_by_index
 from geltrun.te.allowance_refinement import refine_division
 from geltrun.te.entries import list_entries
 from geltrun.te.pairs import SliceTraffic
+from geltrun.te.path_limit import limit_weighted_paths
 from geltrun.te.planner_settings import PlannerSettings
 from geltrun.te.policies import build_policy_tables
-from geltrun.te.policy_paths import PolicyPaths, limit_weighted_paths
+from geltrun.te.policy_paths import PolicyPaths
 from geltrun.te.sampled_program import Division
 from geltrun.te.sibling_reserve import compute_sibling_reserve
 

@@ -17,7 +17,6 @@ from geltrun.model.packing import (
     EPSILON_GBPS,
     USABLE_FRACTION,
     compute_spare,
-    fill_flows,
     limit_flows,
     shrink_flows,
 )
@@ -31,11 +30,11 @@ from geltrun.solver.compiled_paths import (
 from geltrun.te.allocation import Allocation
 from geltrun.te.latency import compute_latency_cost
 from geltrun.te.path_finder import PathFinder
+from geltrun.te.path_limit import route_on_few_paths
 from geltrun.te.planner_settings import PlannerSettings
 
 # In plans; each plan searches for this part of the pairs again. Pairs with one backup are small.
 _BACKUP_LIFETIME, _SINGLE_BACKUP_LIFETIME = 8, 32
-_FILL_ROUNDS = 6
 _MAX_DISCARDED_FRACTION = 0.01  # of the slice's flow, on paths beyond the preferred count
 _MAX_SEGMENT_COUNT = 384  # of a policy with more paths than that, so that it fits a BGP UPDATE
 
@@ -58,9 +57,15 @@ class PolicyPaths(NamedTuple):
 
 
 def select_policy_paths(
-    allocation: Allocation, previous: PolicyPaths | None, settings: PlannerSettings
+    allocation: Allocation,
+    hard_budget_gbps: FloatArray,
+    previous: PolicyPaths | None,
+    settings: PlannerSettings,
 ) -> PolicyPaths:
-    """Add the lowest-latency path, backups for failures, and paths for bursts."""
+    """Add the lowest-latency path, backups for failures, and paths for bursts.
+
+    Flows that cannot be split may fill ``hard_budget_gbps[arc]``, which ignores soft ceilings.
+    """
     finder, budget_gbps = allocation.finder, allocation.budget_gbps
     with np.errstate(divide="ignore"):
         narrowness = np.sqrt((budget_gbps.sum() / max(len(budget_gbps), 1) or 1.0) / budget_gbps)
@@ -76,20 +81,19 @@ def select_policy_paths(
     burst_count = (settings.burst_path_count * size).clip(max=settings.max_burst_path_count)
 
     expected_gbps = _compute_expected_flows(finder, allocation, settings.max_stretch)
-    if max_count := finder.network.max_paths_per_policy:
-        expected_gbps = limit_weighted_paths(
-            allocation.paths, expected_gbps, budget_gbps, max_count
-        )
+    planned, expected_gbps = route_on_few_paths(
+        finder, allocation.paths, expected_gbps, allocation.traffic.class_gbps, hard_budget_gbps
+    )
     flow_gbps = expected_gbps.sum(axis=0)
-    primaries, primary_gbps = _select_primaries(allocation.paths, flow_gbps)
+    primaries, primary_gbps = _select_primaries(planned, flow_gbps)
     reusable = previous.backups if previous and allocation.is_steady else None
     search = _update_backups(finder, arc_weight, primaries, backup_count.astype(np.int32), reusable)
     backups = search.paths
     # A burst is limited by the cut around its target, so each burst path has another last hop.
     bursts = finder.find_last_hop_paths(arc_weight, budget_gbps, burst_count.astype(np.int32))
 
-    is_kept = (flow_gbps > 0) | (np.diff(allocation.paths.path_demand, prepend=-1) > 0)
-    kept = allocation.paths.select_paths(is_kept)
+    is_kept = (flow_gbps > 0) | (np.diff(planned.path_demand, prepend=-1) > 0)
+    kept = planned.select_paths(is_kept)
     paths, (kept_index, backup_index, _) = merge_paths(
         kept, backups, bursts, max_count=PREFERRED_PATHS_PER_POLICY
     )
@@ -102,22 +106,6 @@ def select_policy_paths(
     return _limit_path_count(
         PolicyPaths(paths, class_flow_gbps, repair_gbps, arc_cost, allocation, search)
     )
-
-
-def limit_weighted_paths(
-    paths: PathSet, class_flow_gbps: FloatArray, budget_gbps: FloatArray, max_count: int
-) -> FloatArray:
-    """Return flows on each policy's ``max_count`` heaviest paths, which take what fits of the rest.
-
-    The classes fill the spare budget in order of priority.
-    """
-    is_kept = np.array([paths.rank_paths(-each) < max_count for each in class_flow_gbps])
-    kept_gbps: FloatArray = class_flow_gbps * is_kept
-    for flow_gbps, planned_gbps in zip(kept_gbps, class_flow_gbps, strict=True):
-        room_gbps = compute_spare(paths, kept_gbps.sum(axis=0) - flow_gbps, budget_gbps)
-        rate_gbps, is_used = paths.sum_by_demand(planned_gbps), 1.0 * (flow_gbps > 0)
-        flow_gbps[:] = fill_flows(paths, flow_gbps, rate_gbps, room_gbps, _FILL_ROUNDS, is_used)
-    return kept_gbps
 
 
 def _update_backups(

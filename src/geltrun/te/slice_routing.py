@@ -77,13 +77,14 @@ def route_slice(
     ceiling = compute_planned_ceiling(
         finder, planned_share * capacity_gbps, start, traffic.class_gbps
     )
+    hard_budget_gbps = network.arc_ceilings.hard * planned_share * capacity_gbps
     finder = replace(finder, capacity_gbps=(capacity_gbps := ceiling * capacity_gbps))
     if new_routers != routers:
         anchor = predict_anchor({s: states[s].routing for s in routers}, traffic, finder)
     budget_gbps = planned_share * capacity_gbps
     curvature = compute_slice_curvature(budget_gbps, model.is_regularized, settings)
     allocation = allocate_flows(finder, traffic, budget_gbps, curvature, old, settings, anchor)
-    selection = select_policy_paths(allocation, previous, settings)
+    selection = select_policy_paths(allocation, hard_budget_gbps, previous, settings)
     routings = build_routings(routers, traffic, selection, capacity_gbps, share, settings)
     verify_routings(network, routings, capacity_gbps, share)
     for router, routing in routings.items():

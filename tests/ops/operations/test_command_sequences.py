@@ -48,6 +48,19 @@ def test_undrain_predicts_the_loss_of_a_router_whose_links_cannot_carry_its_part
     assert run_sequence(1441, forces_refusals=False).violations == []
 
 
+@pytest.mark.parametrize("seed", [456, 199, 1013])
+def test_guard_and_controllers_pack_flows_onto_few_paths_alike(seed):
+    assert run_sequence(seed, forces_refusals=False).violations == []
+
+
+def test_guard_rounds_a_safe_plan_inside_the_hard_ceiling():
+    assert run_sequence(795, forces_refusals=False).violations == []
+
+
+def test_guard_reserves_the_safe_allowance_of_a_router_that_takes_no_plans():
+    assert run_sequence(1078, forces_refusals=False).violations == []
+
+
 def mark_open(seed, reason):
     mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
     return pytest.param(seed, marks=mark)
@@ -56,12 +69,9 @@ def mark_open(seed, reason):
 @pytest.mark.parametrize(
     "seed",
     [
-        mark_open(
-            456, "with one path per policy, the controller keeps another path than the guard"
-        ),
-        mark_open(795, "with two paths per policy, a drain loses interactive traffic"),
-        mark_open(1078, "a drain in an overloaded network loses interactive traffic"),
-        mark_open(1013, "an unfreeze lowers the throughput"),
+        mark_open(409, "with one path per policy, the controller packs the flows worse"),
+        mark_open(152, "a drain in an overloaded network loses 0.2% of the interactive traffic"),
+        mark_open(17, "after an undrain, the shares take 45 s to follow the traffic"),
     ],
 )
 def test_open_violation(seed):
@@ -69,7 +79,7 @@ def test_open_violation(seed):
 
 
 @pytest.mark.parametrize(
-    "seed", [mark_open(406, "with one path per policy, the guard predicts a loss of 7%")]
+    "seed", [406, mark_open(408, "with one path per policy, a freeze is predicted to lose 1.4%")]
 )
 def test_no_harmless_command_is_refused_in_an_intact_network(seed):
     assert not run_sequence(seed).counts["harmless refusal, without faults"]

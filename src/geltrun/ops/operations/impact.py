@@ -17,7 +17,7 @@ from geltrun.controller.last_routings import can_renew_policies, fit_routing
 from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.deployment import Deployment, Network
-from geltrun.model.device import DeviceLimits
+from geltrun.model.device import NO_LIMITS, DeviceLimits
 from geltrun.model.errors import InputError
 from geltrun.model.ingress import compute_ingress_fractions, prefer_routers
 from geltrun.model.link_state import LinkState
@@ -32,7 +32,6 @@ from geltrun.router.headend import fit_policies
 from geltrun.router.ingress import can_carry_ingress
 from geltrun.router.inheritance import Inheritance, find_absent_routers
 from geltrun.router.migration import compute_safe_allowance, rescale_allowance
-from geltrun.router.rounding import round_policies
 from geltrun.te.connectivity import find_disconnected_pairs
 from geltrun.te.offline.prediction import Predictor
 
@@ -224,6 +223,7 @@ class ClusterModel:
             drains=self._planning_state,
             held_share=self.held_share,
             class_priority=self.settings.class_priority,
+            reserved_fractions=self._compute_reserved_fractions(),
         )
         if self.ungranted_slices:
             predictor = self._end_ungranted_loans(predictor, deployment)
@@ -264,6 +264,18 @@ class ClusterModel:
         routers = np.flatnonzero(self.is_in_service)
         np.logical_and.at(is_site_routed, topology.router_site[routers], is_routed[routers])
         return is_site_routed
+
+    def _compute_reserved_fractions(self) -> dict[int, FloatArray]:
+        """A controller cannot grant the safe allowance of a router that takes none of its plans."""
+        network, fractions = self.deployment.network, {}
+        for index, share in enumerate(self.deployment.share):
+            members = sorted(self.headends.keys() & network.find_slice_routers(index))
+            reactions = {router: self.headends[router].reaction for router in members}
+            if self.settings.mode is Mode.BUDGETED and Reaction.NEW_PLAN in reactions.values():
+                for router in (e for e in members if reactions[e] is Reaction.SAFE_PLAN):
+                    allowance = self._compute_safe_allowance(router).to_dense(len(share))
+                    fractions[router] = compute_utilization(allowance, share)
+        return fractions
 
     def _end_ungranted_loans(self, predictor: Predictor, deployment: Deployment) -> Predictor:
         """Without share messages, a slice neither lends nor borrows, and its routers grant no loan.
@@ -359,16 +371,11 @@ class ClusterModel:
         if self.settings.mode is not Mode.BUDGETED:
             budget_gbps = np.where(capacity_gbps > 0, np.inf, 0.0)
         offered_gbps = resize_with_zeros(self.offered_gbps[router], network.topology.site_count)
+        max_count = deployment.network.max_paths_per_policy
+        limits = DeviceLimits(max_paths_per_policy=max_count) if max_count else NO_LIMITS
         policies = fit_policies(
-            routing.policies, budget_gbps, offered_gbps, network, is_closed=is_closed
+            routing.policies, budget_gbps, offered_gbps, network, is_closed=is_closed, limits=limits
         )
-        if max_count := deployment.network.max_paths_per_policy:
-            limits = DeviceLimits(max_paths_per_policy=max_count)
-            rates_gbps = budget_gbps, policies.select_rates(offered_gbps)
-            is_budgeted = self.settings.mode is Mode.BUDGETED
-            policies = round_policies(
-                policies, limits, policies.paths, rates_gbps if is_budgeted else None
-            )
         admitted_gbps = policies.paths.sum_by_demand(policies.compute_path_flow(offered_gbps))
         if not policies.has_classes:
             return _divide_by_class(admitted_gbps, offered_gbps[:, policies.endpoint])

@@ -4,8 +4,8 @@ With a deployment, each slice's demands are routed inside its shares and its seg
 one, the whole network is a single slice.
 """
 
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from functools import cached_property, reduce
 from itertools import pairwise
 
@@ -36,7 +36,7 @@ from geltrun.te.offline.routing import (
     select_used_paths,
 )
 from geltrun.te.path_finder import PathFinder
-from geltrun.te.policy_paths import limit_weighted_paths
+from geltrun.te.path_limit import route_on_few_paths
 from geltrun.te.shares.settled import compute_settled_shares, replay_relays
 
 # Of a hard ceiling. It leaves room for the solver's residual, for which ``apply_splits`` would
@@ -92,6 +92,9 @@ class Predictor:
     class_priority: ClassPriority = ClassPriority.NETWORK  # of the dynamic shares
     operator_policy: OperatorPolicy = NO_POLICY  # applies only without a deployment
     max_segment_depth: int | None = None  # likewise; None: no limit
+    # By router that takes no plans, the ``[arc]`` fraction of its slice's share that it holds. Its
+    # demands count for the shares, and are not routed.
+    reserved_fractions: Mapping[int, FloatArray] = field(default_factory=dict)
 
     def predict_baseline(
         self, topology: Topology, previous: NetworkRouting | None = None
@@ -218,6 +221,11 @@ class Predictor:
         constraints = self.build_constraints(topology)
         share = self._settle_shares(demands, capacity_gbps, constraints)
         demand_slice = network.router_slice[self.demands.source]
+        planned_share = share.copy()
+        for router, fraction in self.reserved_fractions.items():
+            index = network.router_slice[router]
+            planned_share[index] = (planned_share[index] - fraction * share[index]).clip(min=0.0)
+            demands = replace(demands, rate_gbps=demands.rate_gbps * (demands.source != router))
         return share, [
             PathFinder(
                 network,
@@ -225,7 +233,7 @@ class Predictor:
                 network.arc_ceilings.hard * slice_share * capacity_gbps,
                 constraints,
             )
-            for index, slice_share in enumerate(share)
+            for index, slice_share in enumerate(planned_share)
         ]
 
     def _route_slices(
@@ -245,8 +253,8 @@ class Predictor:
             prices += [solution.limit_price for solution in allocations[-1].solutions]
             first_paths, first_gbps = round_flows(finder, allocations[-1])
             paths, flow_gbps = reroute_classes(finder, first_paths, first_gbps)
-            limited_gbps = _apply_path_limit(finder, paths, flow_gbps)
-            unrefined_gbps[demand_slice == index] = paths.sum_by_demand(limited_gbps)
+            limited, limited_gbps = _apply_path_limit(finder, paths, flow_gbps)
+            unrefined_gbps[demand_slice == index] = limited.sum_by_demand(limited_gbps)
             if is_refined:
                 # Rerouting can spread a small loss over too many demands for the exact program.
                 refined = refine_routing(finder, first_paths, first_gbps)
@@ -257,7 +265,7 @@ class Predictor:
                 is_optimal &= is_slice_optimal
             if network.arc_ceilings.has_soft_ceiling:
                 paths, flow_gbps = _apply_soft_ceiling(finder, allocations[-1], paths, flow_gbps)
-            results.append(select_used_paths(paths, _apply_path_limit(finder, paths, flow_gbps)))
+            results.append(select_used_paths(*_apply_path_limit(finder, paths, flow_gbps)))
         return NetworkRouting(
             network.topology,
             demands,
@@ -317,15 +325,24 @@ def find_routed_demands(demands: Demands) -> BoolArray:
     return is_routed
 
 
-def _apply_path_limit(finder: PathFinder, paths: PathSet, flow_gbps: FloatArray) -> FloatArray:
-    """Return the flows that remain on the paths to which a controller may give a weight."""
-    if not (max_count := finder.network.max_paths_per_policy):
-        return flow_gbps
-    is_in_class = finder.demands.pair_class[paths.path_demand] == np.arange(CLASS_COUNT)[:, None]
-    class_gbps = limit_weighted_paths(
-        paths, flow_gbps * is_in_class, finder.capacity_gbps, max_count
+def _apply_path_limit(
+    finder: PathFinder, paths: PathSet, flow_gbps: FloatArray
+) -> tuple[PathSet, FloatArray]:
+    """Return the flows on as many paths as a controller may give a weight."""
+    if not finder.network.max_paths_per_policy:
+        return paths, flow_gbps
+    demands = finder.demands
+    is_in_class = np.ones((1, paths.demand_count), bool)
+    if demands.has_classes:
+        is_in_class = demands.pair_class == np.arange(CLASS_COUNT)[:, None]
+    paths, class_flow_gbps = route_on_few_paths(
+        finder,
+        paths,
+        flow_gbps * is_in_class[:, paths.path_demand],
+        demands.rate_gbps * is_in_class,
+        finder.capacity_gbps,
     )
-    return np.asarray(class_gbps.sum(axis=0))
+    return paths, np.asarray(class_flow_gbps.sum(axis=0))
 
 
 def _apply_soft_ceiling(
