@@ -23,6 +23,7 @@
 - [A hung switch attracted traffic for 7.6 s](hung-switch-attracts-transit.md)
 - [A device that was behind exported no policer drops](lagging-device-hides-policer-metric.md)
 - [A short read failure misdated cached counters for a minute](read-gap-inflates-cached-rate.md)
+- [Relays that had CPU time revoked all loans while their neighbours had none](relay-beside-busy-routers-revokes-loans.md)
 - [Removing a link without a signal ended both of its agents](rollback-of-failed-circuit-crashes-routers.md)
 - [Routers that swapped all arcs admitted nothing between two plans](swap-stops-routers.md)
 - [`undrain --router` lost traffic without a word](undrain-predicts-no-loss.md)

@@ -47,7 +47,7 @@ class Liveness:
         self.round_trip_s = 0.0
         self.heard_at_s = -math.inf  # node clock at the last evidence that it was alive
         self._inbound_count = self._outbound_count = 0
-        self._expects_hellos = self.is_overloaded = self._is_neighbour_overloaded = False
+        self._expects_hellos = self.is_overloaded = self.is_neighbour_overloaded = False
         self._awaits_first_message = False  # of the last inbound stream
         self._has_empty_stream = False  # since the last message; new streams then prove nothing
         self._silence_s, self._hold_time_s = 0.0, INITIAL_HOLD_TIME_S
@@ -76,7 +76,7 @@ class Liveness:
 
     def get_hello_interval(self) -> float:
         """Return the interval after an update that states the current ``is_overloaded``."""
-        is_slow = self.is_overloaded or self._is_neighbour_overloaded
+        is_slow = self.is_overloaded or self.is_neighbour_overloaded
         return max(self.hello_interval_s, OVERLOADED_HELLO_INTERVAL_S * is_slow)
 
     def count_streams(self, inbound_change: int = 0, outbound_change: int = 0) -> None:
@@ -104,7 +104,7 @@ class Liveness:
         self, now_s: float, is_neighbour_overloaded: bool = False, sends_rare_hellos: bool = True
     ) -> None:
         """Version 0.5.0 sends no hellos where their interval exceeds ``LOCAL_HELLO_INTERVAL_S``."""
-        is_first, self._is_neighbour_overloaded = not self._expects_hellos, is_neighbour_overloaded
+        is_first, self.is_neighbour_overloaded = not self._expects_hellos, is_neighbour_overloaded
         max_interval_s = MAX_HOLD_TIME_S if sends_rare_hellos else LOCAL_HELLO_INTERVAL_S
         self.heard_at_s, self._expects_hellos = now_s, self.hello_interval_s <= max_interval_s
         if self._is_connected() and self._awaits_first_message:
@@ -125,7 +125,7 @@ class Liveness:
 
     def advance(self, elapsed_s: float, now_s: float) -> None:
         self._slow_remaining_s -= elapsed_s
-        if self.is_overloaded or self._is_neighbour_overloaded:
+        if self.is_overloaded or self.is_neighbour_overloaded:
             # One hello tells the other end that the overload is over, and its next one is late too.
             self._slow_remaining_s = DETECTION_MULTIPLIER * OVERLOADED_HELLO_INTERVAL_S
         expects_message = self._expects_hellos or self._awaits_first_message

@@ -487,6 +487,10 @@ class RouterRuntime:
                 liveness.advance(min(self._polled_at_s - previous_s, interval_s), now_s)
             if was_alive and not liveness.is_alive:
                 self._log.append(NeighbourLost(now_s, neighbour, liveness.heard_at_s))
+        self._sequencer.has_overloaded_neighbour = any(
+            each.liveness.is_neighbour_overloaded and each.liveness.is_alive
+            for each in self.adjacencies.values()
+        )
         self._synchronizer.probes.exempt_neighbours = frozenset(
             neighbour
             for neighbour, each in self.adjacencies.items()

@@ -95,7 +95,7 @@ class Sequencer:
         self._reading_gbps: FloatArray | None = None
         self.steps = StepDetector(router.settings)
         self._share_inbox: dict[object, ShareMessage] = {}
-        self.is_overloaded = False  # set by the adapter
+        self.is_overloaded = self.has_overloaded_neighbour = False  # set by the adapter
         self.needs_advance = False  # an input awaits ``advance``; the adapter may set it too
         self._desired_state: DesiredState | None = None
         self.gate: DeviceGate | None = None
@@ -248,6 +248,7 @@ class Sequencer:
                 agent.receive_message(message, now_s)
             self._share_inbox = {}
             agent.is_overloaded = self.is_overloaded
+            agent.has_overloaded_neighbour = self.has_overloaded_neighbour
             envelopes = agent.run_protocol(now_s)
             self._router.set_shares(agent.shares, now_s)
         self._router.forwarding.refit_policies(now_s)

@@ -100,6 +100,24 @@ def test_a_group_that_restarts_without_share_messages_revokes_later(
         assert ring.get_granted_share(2).all() == is_revoked
 
 
+@pytest.mark.parametrize("has_overloaded_neighbour", [False, True])
+def test_grants_that_are_late_after_a_heal_among_overloaded_neighbours_end_no_loan(
+    has_overloaded_neighbour,
+):
+    """The minority is smaller than ``MIN_GROUP_SIZE``, and no relay is overloaded itself."""
+    heal_at_s = LOAN_AT_S + 25
+    ring = start_loan(lambda _, each: 0 <= each.sent_at_s - heal_at_s < 8)
+    for router in ring.cluster.routers.values():
+        router.sequencer.has_overloaded_neighbour = has_overloaded_neighbour
+    for time_s, has_failed in (heal_at_s, True), (heal_at_s + 18, False):
+        for link in 3, 5:
+            ring.cluster.link_layer.set_link_failure(link, has_failed)
+        ring.cluster.scheduler.run_until(time_s)
+    revocations = ring.cluster.routers[1].synchronizer.database.revocations
+    assert bool(revocations) != has_overloaded_neighbour
+    assert all(ring.get_granted_share(router).all() for router in range(6))
+
+
 def list_request_times(share_agent, inputs, start_s, end_s):
     """Return when ``share_agent`` has a request to flood, while it gets no share message."""
     times_s = []

@@ -91,7 +91,7 @@ class ShareAgent:
         self._confirmed_cut_id = 0  # by this router
         self._resume_loans_at_s = math.inf
         self._copy_at_s = math.inf  # from then on, its copies tell when the leases end
-        self.is_overloaded = False  # set by the caller
+        self.is_overloaded = self.has_overloaded_neighbour = False  # set by the caller
         self.advertisements: list[Advertisement] = []  # its own that the database lacks
         self._shares_change_at_s = -math.inf
         self.shares = RouterShares(b"", np.zeros(0))  # replaced only when they change
@@ -434,7 +434,7 @@ class ShareAgent:
             partial(self._held.build_copy, is_reachable=view.is_reachable, now_s=now_s),
             now_s,
         )
-        is_slow = self.is_overloaded or self._is_in_group()
+        is_slow = self.is_overloaded or self.has_overloaded_neighbour or self._is_in_group()
         arguments = self._find_responder(router) is not None, is_slow, now_s
         fallback.flood_request(*arguments)
         # Only an advertised revocation is released, and ``revoked_until_s`` can be later.
