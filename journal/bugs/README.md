@@ -728,3 +728,4 @@
 - [With few paths per policy, commands lost more than predicted](heaviest-paths-lose-traffic.md)
 - [The guard rounded a safe plan into budget above the hard ceiling](guard-rounds-above-hard-ceiling.md)
 - [The guard gave away the safe allowance of a router that takes no plans](guard-ignores-reserved-safe-allowance.md)
+- [`verify` took over 15 minutes for ten minutes of faults](verify-uses-one-core-for-many-faults.md)

@@ -67,3 +67,22 @@ def test_segments_share_a_bound_only_within_the_interval_and_with_equal_connecti
     is_solved, connectivity = [False] * 4 + [True] + [False] * 3, "aaaaaabb"
     groups = baselines._group_segments(boundary_s, is_solved, connectivity, max_s=3)
     assert groups == [range(3)] * 3 + [range(each, each + 1) for each in range(3, 8)]
+
+
+def test_the_states_with_the_largest_loss_are_solved_first(tmp_path, monkeypatch):
+    """Only the shortest state, in which s0 has no path in its plan, loses traffic."""
+    monkeypatch.setattr(baselines, "MAX_CAPACITY_STATE_COUNT", 1)
+    solve_segment, calls = baselines.Baselines._solve_segment, []
+    monkeypatch.setattr(
+        baselines.Baselines, "_solve_segment", lambda *a: calls.append(a) or solve_segment(*a)
+    )
+    outages = (1, 0, 20), (2, 20, 40), (3, 40, 60), (4, 60, 70)
+    failures = tuple(
+        Fault(FaultKind.LINK_DOWN, link, 0, 0, offset_s=start_s, end_offset_s=end_s)
+        for link, start_s, end_s in outages
+    )
+    run = RecordedRun(tmp_path, [[15, 0]], faults=failures)
+    run.install_plan(0, 0, build_table(15, (0, 3)))
+    run.log_estimate(0, 0, [15, 0])
+    report = run.compute_report(has_statistics=False)
+    assert (report.promises["throughput"].status, len(calls)) == ("violated", 2)

@@ -138,19 +138,26 @@ class Baselines:
         self._solved: dict[object, tuple[_SegmentRates, FloatArray]] = {}
 
     def compute_rates(
-        self, traffic: CycleTraffic, replans: Sequence[Replan], state_factor: int = 1
+        self,
+        traffic: CycleTraffic,
+        replans: Sequence[Replan],
+        uncertain_gigabits: FloatArray | None = None,
     ) -> BaselineRates:
-        """Solve the ``state_factor * MAX_CAPACITY_STATE_COUNT`` longest states of the network.
+        """Solve the ``MAX_CAPACITY_STATE_COUNT`` longest states of the network.
 
-        A call with a factor above 1 continues the previous one.
+        A call with ``uncertain_gigabits[segment]`` continues the previous one. It solves as many
+        states again, in descending order of those.
         """
         context, replan_times_s = self._context, [replan.time_s for replan in replans]
         times_s = sorted({*dict(traffic.list_segments(context)), *replan_times_s})
         rates, planned_input = BaselineRates([*times_s, traffic.boundary_s[-1]], [], []), None
-        if state_factor == 1:
+        weights = uncertain_gigabits
+        if weights is None:
             self._states, self._solved = list(map(self._identify_state, times_s)), {}
+            self._solved_states, weights = set[int](), np.diff(rates.boundary_s)
         states, connectivity = zip(*self._states, strict=True)
-        is_solved = _find_longest(states, rates.boundary_s, state_factor * MAX_CAPACITY_STATE_COUNT)
+        self._solved_states |= _select_next_states(states, weights, self._solved_states)
+        is_solved = [state in self._solved_states for state in states]
         groups = _group_segments(
             rates.boundary_s, is_solved, connectivity, context.search_interval_s
         )
@@ -200,7 +207,8 @@ class Baselines:
         return rates, (self._optimum.solution or self._central).price
 
     def _build_usable_network(self, time_s: float) -> _UsableNetwork:
-        context, usable = self._context, self._context.compute_usable_conditions(time_s)
+        context = self._context
+        usable = context.compute_usable_conditions(time_s, has_latency=False)
         return _UsableNetwork(
             usable.capacity_gbps,
             context.build_path_constraints(usable),
@@ -302,13 +310,16 @@ class Baselines:
         )
 
 
-def _find_longest(states: Sequence[int], boundary_s: list[float], count: int) -> list[bool]:
-    """Return whether each segment's state is one of the ``count`` longest."""
-    durations_s: dict[int, float] = defaultdict(float)
-    for state, duration_s in zip(states, np.diff(boundary_s), strict=True):
-        durations_s[state] += duration_s
-    longest_states = set(heapq.nlargest(count, durations_s, key=durations_s.__getitem__))
-    return [state in longest_states for state in states]
+def _select_next_states(
+    states: Sequence[int], weights: FloatArray, solved_states: set[int]
+) -> set[int]:
+    """Return the unsolved states with the largest sums of ``weights``. Both are by segment."""
+    sums: dict[int, float] = defaultdict(float)
+    for state, weight in zip(states, weights.tolist(), strict=True):
+        if state not in solved_states:
+            sums[state] += weight
+    count = len(solved_states) or MAX_CAPACITY_STATE_COUNT
+    return set(heapq.nlargest(count, sums, key=sums.__getitem__))
 
 
 def _group_segments(

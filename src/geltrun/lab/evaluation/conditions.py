@@ -241,18 +241,25 @@ class RunContext:
             and changes[count - 1].ungranted_arc_count
         ]
 
-    def compute_usable_conditions(self, time_s: float) -> NetworkConditions:
+    def compute_usable_conditions(
+        self, time_s: float, has_latency: bool = True
+    ) -> NetworkConditions:
         """Return a baseline's conditions: without drained links or unconfirmed failures.
 
         The capacities end at the hard ceilings.
         """
-        usable = self.compute_conditions(time_s, self.get_drains(time_s).links, is_baseline=True)
+        usable = self.compute_conditions(time_s, self.get_drains(time_s).links, True, has_latency)
         ceiling = np.min([each.arc_ceilings.hard for each in self.list_networks(time_s)], axis=0)
         return dataclasses.replace(usable, capacity_gbps=ceiling * usable.capacity_gbps)
 
     def compute_conditions(
-        self, time_s: float, unused_links: Collection[int] = (), is_baseline: bool = False
+        self,
+        time_s: float,
+        unused_links: Collection[int] = (),
+        is_baseline: bool = False,
+        has_latency: bool = True,
     ) -> NetworkConditions:
+        """The latencies take most of the time. Without ``has_latency`` they ignore failures."""
         topology = apply_capacity_changes(self.network.topology, self.capacity_changes, time_s)
         faults = self._fault_table
         is_first_second, is_certain = np.zeros((2, topology.arc_count // 2), bool)
@@ -281,8 +288,10 @@ class RunContext:
         ceilings = [each.compute_ceilings(self.network.topology).hard for each in policies]
         return NetworkConditions(
             capacity_gbps,
-            topology.compute_arc_latency(down_links),
-            topology.compute_arc_max_latency(down_links),
+            topology.compute_arc_latency(down_links) if has_latency else topology.arc_latency_ms,
+            topology.compute_arc_max_latency(down_links)
+            if has_latency
+            else topology.arc_latency_ms,
             np.repeat(is_first_second, 2),
             is_down,
             is_rogue,

@@ -281,16 +281,23 @@ class _CycleEvaluation:
 
     def _solve_baselines(self, baselines: Baselines, estimates: CycleEstimates) -> BaselineRates:
         """An upper bound proves no violation, so solve more states until the verdict is certain."""
-        state_factor = 1
+        uncertain_gigabits = None
         while True:
-            rates = baselines.compute_rates(self._traffic, estimates.replans, state_factor)
+            rates = baselines.compute_rates(self._traffic, estimates.replans, uncertain_gigabits)
             self._add_central(rates.compute_mean_central())
             if self._is_throughput_proven() or not rates.unsolved_segments:
                 return rates
             lowest = self._summarize_central(*self._compute_lowest_central(rates))
             if _list_verdicts(lowest) == _list_verdicts(self.summary) and not self._silent_slices:
                 return rates
-            state_factor *= 4
+            central_gigabits = np.diff(rates.boundary_s) * np.sum(rates.central_gbps, axis=1)
+            uncertain_gigabits = central_gigabits - self._compute_delivered_gigabits(rates)
+
+    def _compute_delivered_gigabits(self, rates: BaselineRates) -> FloatArray:
+        """Return what the replay delivers in each segment of ``rates``."""
+        replay = self._replay
+        gigabits = np.cumsum([0.0, *np.diff(replay.boundary_s) * replay.interval_gbps["delivered"]])
+        return np.diff(np.interp(rates.boundary_s, replay.boundary_s, gigabits))
 
     def _is_throughput_proven(self) -> bool:
         return self.summary.is_throughput_proven and self._cycle not in self._result.silent_slices
@@ -300,10 +307,8 @@ class _CycleEvaluation:
 
         The first value is of all slices, and the second of those whose controller is up.
         """
-        replay, segments = self._replay, list(rates.unsolved_segments)
-        gigabits = np.cumsum([0.0, *np.diff(replay.boundary_s) * replay.interval_gbps["delivered"]])
-        duration_s = np.diff(rates.boundary_s)
-        delivered = np.diff(np.interp(rates.boundary_s, replay.boundary_s, gigabits))[segments]
+        segments, duration_s = list(rates.unsolved_segments), np.diff(rates.boundary_s)
+        delivered = self._compute_delivered_gigabits(rates)[segments]
         uncontrolled = duration_s[segments] * list(rates.unsolved_segments.values())
         central = duration_s[:, None] * np.array(rates.central_gbps)
         total, healthy = central.sum(axis=1), central[:, self._is_controlled].sum(axis=1)

@@ -57,7 +57,8 @@ class CycleTraffic:
         topology, gigabits = context.network.topology, np.zeros(len(self.previous_row.source))
 
         def find_row_and_components(segment_s: tuple[float, float]) -> tuple[int, list[int]]:
-            is_live = context.compute_conditions(segment_s[0], is_baseline=True).capacity_gbps > 0
+            usable = context.compute_conditions(segment_s[0], is_baseline=True, has_latency=False)
+            is_live = usable.capacity_gbps > 0
             ends = topology.arc_tail[is_live], topology.arc_head[is_live]
             graph = csr_array((is_live[is_live], ends), (topology.router_count,) * 2)
             return self.find_row(segment_s[0]), connected_components(graph)[1].tolist()

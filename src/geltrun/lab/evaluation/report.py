@@ -11,7 +11,7 @@ import tempfile
 import warnings
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -72,6 +72,8 @@ WORKER_START_PAIR_CYCLES = 250_000
 # Below this many pairs times cycles, starting workers costs more than it saves.
 MIN_PARALLEL_PAIR_CYCLES = 50_000
 CYCLE_OVERHEAD_PAIRS = 1000
+# Faults fill the logs with changes. A replay of so many bytes costs as much as one pair's cycle.
+LOG_BYTES_PER_PAIR_CYCLE = 16
 WORKER_BASE_BYTES = 300 << 20
 WORKER_BYTES_PER_PAIR = 6000
 
@@ -175,9 +177,11 @@ def check_run(run_directory: RunDirectory, options: EvaluationOptions) -> Checks
     return check_period(run_directory, options, -math.inf, math.inf)
 
 
-def choose_worker_count(pair_count: int, cycle_count: int) -> int:
+def choose_worker_count(pair_count: int, cycle_count: int, log_pair_cycles: int = 0) -> int:
     """Return how many workers fit the cores and the free memory."""
-    if (pair_count + CYCLE_OVERHEAD_PAIRS) * cycle_count < MIN_PARALLEL_PAIR_CYCLES:
+    if (
+        pair_count + CYCLE_OVERHEAD_PAIRS
+    ) * cycle_count < MIN_PARALLEL_PAIR_CYCLES and log_pair_cycles < 2 * WORKER_START_PAIR_CYCLES:
         return 1
     worker_bytes = WORKER_BASE_BYTES + WORKER_BYTES_PER_PAIR * pair_count
     fitting_count = max(psutil.virtual_memory().available // worker_bytes, 1)
@@ -217,12 +221,24 @@ def _build_evaluation(
     if (topology := find_largest_network(deployments.networks).topology).has_routers:
         scenario = dataclasses.replace(scenario, topology=topology)  # with any added router
     pair_count = len(scenario.ingress_pairs.source)
-    worker_count = options.worker_count or choose_worker_count(pair_count, cycle_count)
+    log_pair_cycles = _sum_log_bytes(directory) // LOG_BYTES_PER_PAIR_CYCLE
+    worker_count = options.worker_count or choose_worker_count(
+        pair_count, cycle_count, log_pair_cycles
+    )
     if not options.has_statistics:
-        worker_count = min(worker_count, pair_count * cycle_count // WORKER_START_PAIR_CYCLES or 1)
+        pair_cycles = pair_count * cycle_count + log_pair_cycles
+        worker_count = min(worker_count, pair_cycles // WORKER_START_PAIR_CYCLES or 1)
     if options.reference is None and directory.reference.manifest_path.exists():
         options = dataclasses.replace(options, reference=directory.reference)
     return _Evaluation(scenario, deployments, options, worker_count, spill_directory)
+
+
+def _sum_log_bytes(directory: RunDirectory) -> int:
+    byte_count = 0
+    for path in directory.log_directory.glob("*.events*"):
+        with suppress(OSError):  # A running node deletes its old segments.
+            byte_count += path.stat().st_size
+    return byte_count
 
 
 class _Deployments(NamedTuple):
