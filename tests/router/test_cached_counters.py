@@ -206,3 +206,35 @@ def test_an_undeclared_cache_is_not_idle_after_a_restart(tmp_path):
     assert np.allclose(rate_gbps[70:], RATE_GBPS)
     idle_gbps = list_reported_rates([byte_counts[0]] * 100, 0.0, tmp_path)
     assert (idle_gbps[70:] == 0).all()
+
+
+@pytest.mark.parametrize("declared_period_s", [0.0, 10.0])
+@pytest.mark.parametrize("short_period_s", [0.01, 2.0])
+def test_each_counter_has_its_own_period(short_period_s, declared_period_s):
+    period_s = np.array([10, short_period_s, 10, 10])
+    time_s, rate_gbps = list_rates(
+        lambda t: RATE_GBPS * date_counters(t, period_s), declared_period_s, 0.1, 70
+    )
+    assert np.allclose(rate_gbps[time_s > (20 if declared_period_s else 30)], RATE_GBPS, rtol=0.06)
+
+
+@pytest.mark.parametrize("declared_period_s", [0.0, 10.0])
+def test_a_live_counter_with_rare_packets_follows_a_step_at_once(declared_period_s):
+    def count_gigabits(time_s):
+        step_gigabits = 30 * (min(time_s, 70) - 63) * (time_s > 63)
+        return np.array([0, 10 * time_s, 1e-5 * (time_s // 10) + step_gigabits, 0])
+
+    time_s, rate_gbps = list_rates(count_gigabits, declared_period_s, 0.1, 90)
+    assert rate_gbps[(time_s > 63.6) & (time_s < 70), 2] == pytest.approx(30, rel=0.01)
+    assert rate_gbps[time_s > 70.7, 2].max() < 0.01
+
+
+@pytest.mark.parametrize("links", [[], [0], [0, 1]])
+def test_failed_links_may_be_an_array(links):
+    config = DEPLOYMENT.build_router_config(0)
+    driver = Mock(context=build_context(0.0), config=config, report_timeout_s=1.0)
+    driver.get_measurements.return_value = build_idle_measurements(config)
+    adapter = DriverAdapter(driver, Mock(), Mock(), Mock())
+    adapter.set_conditions(RATE_GBPS, np.array(links, int))
+    expected_gbps = build_idle_measurements(config, links).capacity_gbps
+    assert np.array_equal(adapter.get_measurements(config, 0.0).capacity_gbps, expected_gbps)

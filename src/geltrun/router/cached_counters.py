@@ -4,7 +4,8 @@ Between two refreshes such a counter looks idle, and a refresh looks like a burs
 measured between changes of its counter, and holds until the next is overdue. The *period* is the
 median of a counter's recent intervals, for the counter that changes most often. A device is *live*
 while a counter changes in successive polls. A change during a *gap* in the polls has no known time,
-so it gives neither a period nor a rate.
+so it gives neither a period nor a rate. A device may cache only some counters, or some for longer,
+so each counter also has its own period, and is live or not.
 """
 
 import math
@@ -34,17 +35,18 @@ class CachedCounterMeter:
         """
         self._declared_period_s = declared_period_s
         self.cache_period_s = previous_period_s  # the last one measured; 0 if the device is live
-        self._is_live = False
         self._poll_intervals_s = deque[float](maxlen=RECENT_POLL_COUNT)
         self._reset_counters(np.zeros(0, np.uint64), math.inf)
 
     def _reset_counters(self, byte_count: IntArray, now_s: float) -> None:
         self._byte_count: IntArray = byte_count.copy()
         self._started_at_s = self._polled_at_s = now_s
-        self._period_s = math.inf
+        self._period_s, self._is_live = math.inf, False
         # [..., recent interval], between changes, and whether those were in successive polls
         self._intervals_s = np.full((*byte_count.shape, RECENT_INTERVAL_COUNT), np.inf)
         self._is_successive = np.zeros(self._intervals_s.shape, bool)
+        self._own_period_s = np.zeros(byte_count.shape)  # 0 until it has two intervals
+        self._is_counter_live = np.zeros(byte_count.shape, bool)
         self._changed_at_s = np.full(byte_count.shape, -np.inf)
         self._change_poll_s = np.zeros(byte_count.shape)  # the poll interval of each last change
         # The start of each counter's next span, and the bytes and the duration of its last one.
@@ -63,16 +65,27 @@ class CachedCounterMeter:
             self._reset_counters(byte_count, now_s)
         elif now_s > self._polled_at_s:
             self._record_changes(byte_count, now_s)
+        return None if self._is_live else self._compute_rates()
+
+    def select_rates(self, live_gbps: FloatArray) -> FloatArray:
+        """Replace the rates of the cached counters. All are those of the last poll."""
+        is_cached = ~self._is_counter_live
         if self._is_live:
-            return None
+            is_cached &= np.maximum(self._own_period_s, self._declared_period_s) > 0
+        return np.where(is_cached, self._compute_rates(), live_gbps)
+
+    def _compute_rates(self) -> FloatArray:
+        now_s = self._polled_at_s
         if self._period_s == math.inf:
             # Rates for only the counters that were refreshed first would make the others look idle.
             max_period_s = self.expected_period_s or MAX_REFRESH_INTERVAL_S
             first_at_s = self._started_at_s if self.expected_period_s else -math.inf
             unchanged_s = now_s - self._changed_at_s.max(initial=first_at_s)
             is_idle = unchanged_s > IDLE_PERIOD_COUNT * max_period_s
-            return np.full(byte_count.shape, 0.0 if is_idle else np.nan)
-        span_s = np.where(self._span_s > 0, self._span_s, self._period_s)
+            return np.full(self._byte_count.shape, 0.0 if is_idle else np.nan)
+        default_s = max(self._period_s, self._declared_period_s * self._is_live)
+        period_s = np.where(self._own_period_s > 0, self._own_period_s, default_s)
+        span_s = np.where(self._span_s > 0, self._span_s, np.maximum(period_s, self._period_s))
         is_active = now_s - self._changed_at_s <= self._get_idle_time()
         return np.where(is_active, self._span_bytes / span_s / BYTES_PER_GIGABIT, 0.0)
 
@@ -107,16 +120,24 @@ class CachedCounterMeter:
         new_s = interval_s[has_interval]
         for recent, value in (self._intervals_s, new_s), (self._is_successive, new_s <= poll_s):
             recent[has_interval] = np.column_stack([recent[has_interval][:, 1:], value])
+        sorted_s = np.sort(self._intervals_s)
+        count = np.isfinite(sorted_s).sum(axis=-1, keepdims=True)
+        low_s, high_s = (
+            np.take_along_axis(sorted_s, index, axis=-1)[..., 0]
+            for index in (np.maximum(count - 1, 0) // 2, count // 2)
+        )
+        self._own_period_s = np.where(count[..., 0] > 1, low_s, 0.0)
+        # A cache whose period is close to the polling interval also changes in most polls.
+        if not 0 < self._declared_period_s <= 2 * poll_s:
+            is_frequent = (high_s <= max_poll_s) | self._is_successive[..., -2:].all(axis=-1)
+            self._is_counter_live |= has_interval & is_frequent
+        self._is_counter_live &= self._is_successive.any(axis=-1)
         # The intervals of a counter that has stopped say nothing about the present.
         is_current = interval_s <= new_s.max()
-        intervals_s = np.sort(self._intervals_s[is_current])
-        middle = np.isfinite(intervals_s).sum(axis=1, keepdims=True) // 2
-        self._period_s = float(np.take_along_axis(intervals_s, middle, axis=1).min())
-        # A cache whose period is close to the polling interval also changes in most polls.
-        can_be_live = self._period_s <= max_poll_s and not 0 < self._declared_period_s <= 2 * poll_s
-        has_successive_changes = bool(self._is_successive[is_current].any())
-        self._is_live = has_successive_changes and (self._is_live or can_be_live)
+        self._period_s = float(high_s[is_current].min())
+        self._is_live = bool(self._is_counter_live[is_current].any())
         self.cache_period_s = 0.0 if self._is_live else min(self._period_s, MAX_REFRESH_INTERVAL_S)
 
-    def _get_idle_time(self) -> float:
-        return IDLE_PERIOD_COUNT * max(self._period_s, self._declared_period_s)
+    def _get_idle_time(self) -> FloatArray:
+        period_s = np.maximum(self._own_period_s, max(self._period_s, self._declared_period_s))
+        return IDLE_PERIOD_COUNT * period_s

@@ -84,8 +84,8 @@ class DriverAdapter:
         self._record_state_loss()
 
     def set_failed_links(self, failed_links: Collection[int]) -> None:
-        self._failed_links = failed_links
-        self._listener.set_conditions(self._offered_gbps, failed_links)
+        self._failed_links = frozenset(map(int, failed_links))  # It may be an array.
+        self._listener.set_conditions(self._offered_gbps, self._failed_links)
 
     def receive_counters(self, offered_byte_count: IntArray, counted_at_s: float) -> None:
         self._record_report(meters_rates=False)
@@ -93,10 +93,10 @@ class DriverAdapter:
         counters = offered_byte_count, counted_at_s
         cached_gbps = self._cached_meter.measure_rates(*counters)
         if (reading_gbps := self._meter.measure_rates(*counters)) is not None:
-            self.receive_reading(reading_gbps if cached_gbps is None else cached_gbps)
+            self.receive_reading(self._cached_meter.select_rates(reading_gbps))
         if (rate_gbps := self._short_meter.measure_rates(*counters)) is None:
             return
-        rate_gbps = rate_gbps if cached_gbps is None else cached_gbps
+        rate_gbps = self._cached_meter.select_rates(rate_gbps)
         if not (self._has_reading or np.isnan(rate_gbps).all()):
             self._has_reading = True
             self.receive_reading(rate_gbps)
