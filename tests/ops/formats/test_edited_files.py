@@ -152,6 +152,23 @@ def test_a_number_with_a_zero_fraction_is_the_same_site(import_links):
     assert import_links(f"{HEADER}\n1.0,1.1,1\n1.1,1.10,1").site_names == ("1.0", "1.1", "1.10")
 
 
+def test_sites_that_are_all_floats_are_sorted_by_number(import_links):
+    assert import_links(f"{HEADER}\n10.0,2.0,1\n2.0,0.0,1").site_names == ("0.0", "2.0", "10.0")
+
+
+def test_numbered_sites_match_a_list_that_has_them_as_floats(import_links, tmp_path):
+    (tmp_path / "sites.csv").write_text("site\n2.0\n1.0\n0.0")
+    topology = import_links(f"{HEADER}\n0,1,1\n1,2,1", sites_path=tmp_path / "sites.csv")
+    assert topology.get_link_routers(0) == ("0.0", "1.0")
+
+
+def test_a_name_with_a_decimal_comma_is_no_list(import_links):
+    header = "source;target;capacity_gbps;srlg;tags;circuit_id"
+    topology = import_links(f"{header}\nA;B;1,5;7,0;3,0;11,0\nB;C;1;8,0;;12,0\nA;C;1;7,8;;")
+    assert topology.group_links == {"7.0": (0, 2), "8.0": (1, 2)}
+    assert (topology.link_tags, topology.circuit_ids) == ({"3": (0,)}, {0: "11", 1: "12"})
+
+
 def test_spellings_of_a_group_are_merged(import_links):
     topology = import_links(f"{HEADER},srlg\nA,B,1,20;Duct-A\nB,C,1,20.0;duct-a;DUCT-A")
     assert topology.group_links == {"20": (0, 1), "Duct-A": (0, 1)}

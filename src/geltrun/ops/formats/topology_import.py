@@ -102,6 +102,7 @@ def import_topology_rows(
     edges = _select_active_edges(path, graph.edges, options.active_statuses)
     if graph.nodes is None:
         edges = _select_two_ended_edges(edges, listed_names)
+    edges = list(map(_replace_decimal_commas, edges))
     edges = convert_admin_groups(path, _qualify_circuit_ids(path, _restore_integer_ids(edges)))
     limits.check_count(path, "edges", len(edges), 1, MAX_EDGE_COUNT)
     nodes, router_sites = graph.nodes or _collect_nodes(edges), dict[str, str]()
@@ -205,6 +206,18 @@ def _is_placeholder(name: str) -> bool:
     return is_missing or NO_SITE.fullmatch(name) is not None
 
 
+def _replace_decimal_commas(edge: Row) -> Row:
+    """In a file with decimal commas, "7,0" is the name 7 as a float, and not a list of 7 and 0."""
+    if not (edge.has_decimal_comma or edge.has_ignored_decimal_comma):
+        return edge
+    cells = {
+        column: text.replace(",", ".")
+        for column in ("circuit_id", "srlg", "tags", "admin_group")
+        if (text := edge.get_text(column)).endswith(",0") and text[:-2].isdecimal()
+    }
+    return replace(edge, cells={**edge.cells, **cells})
+
+
 def _restore_integer_ids(edges: list[Row]) -> list[Row]:
     """Read the circuit ID "7.0" as "7", if every ID has that form."""
     names = {edge.get_text("circuit_id") for edge in edges}
@@ -252,7 +265,7 @@ def _convert_nodes(
     nodes: dict[str, Row], sites: list[Site] | None
 ) -> tuple[list[Site], dict[str, int]]:
     """Return the sites, and each node ID's site index."""
-    if all(node_id.isdecimal() for node_id in nodes):
+    if all(strip_zero_fraction(node_id).isdecimal() for node_id in nodes):
         # Matrices without site names are ordered by node ID, not by position in the file.
         nodes = {node_id: nodes[node_id] for node_id in sorted(nodes, key=float)}
     name_count = Counter(row.get_text("site") for row in nodes.values())
@@ -265,9 +278,10 @@ def _convert_nodes(
     if sites is None:
         return parse_sites(rows), index_names(nodes)
     site_index = index_names(site.name for site in sites)
+    site_index = {strip_zero_fraction(name): e for name, e in site_index.items()} | site_index
     is_unnamed = list(name_count) == [str(index) for index in range(len(sites))]
     indexes = list(range(len(rows)))
-    if not is_unnamed or site_index.keys() == name_count.keys():
+    if not is_unnamed or site_index.keys() >= name_count.keys():
         indexes = [row.parse_site("site", site_index) for row in rows]
     sites = sites.copy()
     for index, row in zip(indexes, rows, strict=True):

@@ -28,6 +28,8 @@ def index_class_labels(class_mapping: Mapping[str, str]) -> dict[str, int]:
     """Return the class of each label in lower case. A class's name is also a label."""
     class_index = index_names(CLASS_NAMES)
     for label, name in class_mapping.items():
+        if not isinstance(label, str):
+            raise InputError(f"the label {label!r} of a class is no string")
         if name not in CLASS_NAMES:
             raise InputError(f"{label!r} maps to {name!r}; expected {', '.join(CLASS_NAMES)}")
         class_index[label.lower()] = CLASS_NAMES.index(name)
