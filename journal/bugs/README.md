@@ -729,3 +729,7 @@
 - [The guard rounded a safe plan into budget above the hard ceiling](guard-rounds-above-hard-ceiling.md)
 - [The guard gave away the safe allowance of a router that takes no plans](guard-ignores-reserved-safe-allowance.md)
 - [`verify` took over 15 minutes for ten minutes of faults](verify-uses-one-core-for-many-faults.md)
+- [A sibling's bound hid the guessed bytes of a reset](guessed-reset-step-counts-as-known.md)
+- [One live counter made a whole device count as live](one-live-counter-throttles-cached-device.md)
+- [Numeric names that were saved as floats permuted the traffic](float-site-ids-permute-traffic.md)
+- [An array of failed links made a device unreadable](failed-link-array-hides-device.md)

@@ -158,9 +158,9 @@ def parse_counters(
     max_gbps = np.fmax(max_gbps, (burst_gigabits / timing.update_s + _mask(is_sporadic))[:, 0])
     # The most that a stalled collector may hide of an idle counter.
     idle_gbps = np.where(has_siblings, max_gbps, 0.0) if period_s is None else _mask(period_s == 0)
-    # An invalid step before a pause may have ended with any rate.
+    # An invalid step before a pause, or without a successor yet, may have ended with any rate.
     is_lost = steps.is_lost | ~steps.is_valid & _shift_left(steps.is_resumed, False)
-    is_lost[:, -1:] |= ~steps.is_valid[:, -1:] & is_idle
+    is_lost[:, -1:] |= ~steps.is_valid[:, -1:]
     is_first = ~np.isnan(steps.start_s) & np.isnan(_shift_right(steps.start_s))
     return Counters(
         np.where(is_first & ~steps.is_resumed, samples.started_at_s[:, None], start_s),
@@ -225,7 +225,10 @@ def sum_rates(
     is_unknown = counters.is_held | (counters.is_lost & (overlap_s > 0)).any(axis=1)
     is_unknown |= counters.recent_gbps == 0
     explained_gbps = sum_values(np.nan_to_num(counters.max_gbps) * ~is_unknown)
-    return gbps, np.fmax(gbps - explained_gbps, 0.0)
+    # A sibling's bound can explain a rate that still has the guessed bytes of a lost step.
+    lost_gigabits = (counters.step_gbps * counters.is_lost * np.fmax(overlap_s, 0.0)).sum(axis=1)
+    lost_gbps = sum_values(lost_gigabits) / (until_s - since_s + _mask(until_s > since_s))
+    return gbps, np.fmax(np.fmax(gbps - explained_gbps, np.minimum(lost_gbps, gbps)), 0.0)
 
 
 def _find_stray_samples(

@@ -565,11 +565,17 @@ def test_a_change_beside_an_idle_backup_is_right_or_unknown(new_gbps):
     assert rates_gbps[36:] == pytest.approx(new_gbps)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the step of a reset gets the rate before the move"
-)
 def test_a_reset_during_a_failover_gives_no_wrong_rate():
     generator = random.Random(20027)
     all_series = generate_series(generator, generator.sample(FAULTS, 2), 2.7, 144)
     rates_gbps = poll_rates(all_series, range(50, 144), omits_held=True)
+    assert rates_gbps[~np.isnan(rates_gbps)] == pytest.approx(RATE_GBPS, rel=0.12)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the step of a reset gets the rate before the move"
+)
+def test_a_reset_during_a_brief_failover_gives_no_wrong_rate():
+    all_series = generate_series(random.Random(40017), ["reset", "failover"], 1, 110)
+    rates_gbps = poll_rates(all_series, range(50, 110), omits_held=True)
     assert rates_gbps[~np.isnan(rates_gbps)] == pytest.approx(RATE_GBPS, rel=0.12)
