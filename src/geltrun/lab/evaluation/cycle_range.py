@@ -297,7 +297,7 @@ class _CycleEvaluation:
         """Return what the replay delivers in each segment of ``rates``."""
         replay = self._replay
         gigabits = np.cumsum([0.0, *np.diff(replay.boundary_s) * replay.interval_gbps["delivered"]])
-        return np.diff(np.interp(rates.boundary_s, replay.boundary_s, gigabits))
+        return np.asarray(np.diff(np.interp(rates.boundary_s, replay.boundary_s, gigabits)))
 
     def _is_throughput_proven(self) -> bool:
         return self.summary.is_throughput_proven and self._cycle not in self._result.silent_slices
