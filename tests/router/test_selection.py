@@ -94,15 +94,21 @@ def test_stored_plan_of_an_unrecorded_migration_becomes_a_record(load_config):
     assert database.intent.selections == (NEW, NEW)
 
 
-@pytest.mark.parametrize(("other_selection", "has_missed_step"), [(PREPARED, False), (OLD, True)])
+@pytest.mark.parametrize(
+    ("other_selection", "policed_id", "has_missed_step"),
+    [(PREPARED, NEW_ID, False), (PREPARED, OLD_ID, True), (OLD, OLD_ID, True)],
+)
 def test_router_uses_the_smaller_share_after_missing_a_step_of_another_slice(
-    tmp_path, load_config, other_selection, has_missed_step
+    tmp_path, load_config, other_selection, policed_id, has_missed_step
 ):
+    """The switch of the policers is such a step."""
     deployment = replace(DEPLOYMENT, deployment_id=OLD_ID, share=DEPLOYMENT.share[::-1].copy())
     write_deployment(deployment, tmp_path / "deployment")
     router = start_router(load_config, OLD)
-    for index, selections in enumerate([(PREPARED, other_selection), (COMMITTED, PREPARED)]):
-        record = IntentRecord(DEPLOYMENT_KEY, Version(index), selections=selections)
+    prepared = PREPARED, other_selection
+    steps = (prepared, OLD_ID), (prepared, policed_id), ((COMMITTED, PREPARED), NEW_ID)
+    for index, step in enumerate(steps):
+        record = IntentRecord.from_selections(Version(index), *step, is_forced=False)
         router.receive_advertisements([record], 10.0)
     old_share, new_share = load_config(OLD).share, load_config(NEW).share
     assert (new_share > old_share).any()

@@ -81,8 +81,10 @@ class IntentReplica:
         )
         self._policed_id = first_id
         self._first_selections = (LoadedDeployments(first_id),) * slice_count
-        saved_selections = Intent.from_records(record.intent).selections
+        saved_intent = Intent.from_records(record.intent)
+        saved_selections = saved_intent.selections
         self._selections = saved_selections or self._first_selections  # by slice
+        self._selected_policed_id = saved_intent.policed_id or first_id
         plan_id = record.plan.deployment_id if record.plan else first_id
         # A command can write the cached selection while the router is down.
         self._has_unlogged_step = bool(record.plan) and plan_id not in self.loaded.deployment_ids
@@ -174,9 +176,14 @@ class IntentReplica:
         selections = self._database.intent.selections or self._first_selections
         selection = dict(enumerate(selections)).get(config.slice_index, self.loaded)
         previous, current = [self._selected, *self._selections], [selection, *selections]
-        if not (is_isolated or previous == current or _is_within_one_step(previous, current)):
+        policed_id = self._database.intent.policed_id or self._first_selections[0].active_id
+        # The switch of the policers is a step of its own, so it changes no selection.
+        has_switched = policed_id != self._selected_policed_id
+        if not (is_isolated or previous == current) and (
+            has_switched or not _is_within_one_step(previous, current)
+        ):
             self._start_settling(config, selection, is_starting, now_s)
-        self._selections = selections
+        self._selections, self._selected_policed_id = selections, policed_id
         if self._superseded and self._superseded.deployment_id in selection.deployment_ids:
             self._superseded = None
         is_settling = self._keeps_shares and now_s < self.settle_at_s

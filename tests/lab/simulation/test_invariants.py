@@ -145,6 +145,34 @@ def test_a_skipped_router_that_resumes_on_its_old_deployment_violates_capacity(m
         cluster.run_until(50)
 
 
+def test_no_allowance_exceeds_a_policer_when_restored_routers_hear_of_a_commit():
+    """They have missed the switch of the policers too, which only the paused router knows."""
+
+    def run_step(step, sequence):
+        command = migrate_slices(cluster.deployment, [step], "reversed", [0, 1], Version(sequence))
+        outcomes = cluster.start_command(command, {})
+        cluster.finish_commands()
+        assert outcomes == [None]
+
+    cluster, indexes = start_cluster(OperatedCluster), (HUBS[1], SITE)
+    run_step(Step.PREPARE, 1)
+    backups = [cluster.routers[index].machine.record for index in indexes]
+    run_step(Step.COMMIT, 2)
+    cluster.set_process_paused(cluster.routers[HUBS[0]], True)
+    cluster.run_until(15)
+    for index, backup in zip(indexes, backups, strict=True):
+        cluster.stop_router(index)
+        cluster.log_external_fault(FaultKind.ROUTER_DISK_LOSS, index, is_active=True)
+        cluster.machines[NodeId(Role.ROUTER, index)].record = backup
+    for index in indexes:
+        cluster.start_router(index)
+    cluster.run_until(45)
+    assert all(cluster.routers[index].core.config.is_prepared for index in indexes)
+    cluster.set_process_paused(cluster.routers[HUBS[0]], False)
+    cluster.run_until(50)
+    assert {each.core.config.deployment_id for each in cluster.routers.values()} == {"reversed"}
+
+
 def test_no_grant_of_the_previous_deployment_is_used_after_a_switch_to_dynamic_shares():
     def run_command(command):
         outcomes = cluster.start_command(command, {})
