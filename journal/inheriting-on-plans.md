@@ -56,6 +56,6 @@ A test that ignored the declarations found no violation: a returning controller 
 - A drained sibling that still runs had no heirs at first. [It has now](bugs/controller-stops-during-handover.md), except in a frozen slice.
 - A controller that fences the routers after the failure, and stops before it has sent plans. A slice in which a reachable router is on its safe plan, or over half of the routers are unreachable.
 - **A slow device.** It delays an heir's withdrawal. A router that has been cut off for 2 s ignores the claim, and could get a larger plan and return before that device has caught up. After a revocation the heal waits for the heir's echo,
-  so this needs a plan without one, which can only add what no router was granted. This is by reading; no schedule has shown it.
+  so this needs a plan without one, which can only add what no router was granted. It was later [scripted and fixed](bugs/slow-heir-misses-cut.md).
 - Heirs whose devices take 3 s inherited only in part, [until the timeout counted only refusals](bugs/slow-heirs-inherit-in-part.md).
 - The guard's predictions do not count on this inheritance.

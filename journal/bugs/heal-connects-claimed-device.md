@@ -13,3 +13,8 @@ which is false for a device without an agent.
 **Cost.** A heal beside a claim waits for one more flood, or up to 12 s for a named router of 0.6.0. No independent tester has tried this change.
 
 **Test.** `test_the_device_of_a_stopped_agent_shares_no_arc_with_its_heir_after_a_heal`, `test_a_heal_awaits_the_echo_of_a_router_that_a_claim_names`. Both fail without it.
+
+**A second reading,** by another model, agrees with the fix. An echo passes the device's gate, so it proves that the device has the limit, and a claim's ID changes with its names. It found two gaps:
+
+- An echo outlasts the limit, since a router ignores an unreachable heir but still echoes its claim. That was [a bug](slow-heir-misses-cut.md).
+- A claim on safe plans names only siblings. By the code, a stopped agent's device elsewhere in the slice, with a plan in force, is therefore not awaited. The heir then stops within a flood of the heal. No test shows it.

@@ -15,6 +15,7 @@ from geltrun.controller.core import Controller
 from geltrun.model.intent import IntentKind
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance, ForwardingKind, Routing
+from geltrun.model.scenario import FaultKind
 from geltrun.router.heal_checks import find_missing_echoes, select_echoes
 from geltrun.router.inheritance import NO_INHERITANCE, RESIDUAL_FRACTION, Inheritance
 from geltrun.storage.deployment import read_router_config, write_deployment
@@ -119,6 +120,16 @@ def test_a_router_that_returns_regains_its_allowance(site, have_heirs_failed):
     run_seconds(site.cluster, 5)
     for router in site.cluster.routers:
         assert np.all(site.get_allowance(router) >= site.get_safe_allowance(router))
+
+
+def test_the_claim_of_a_failed_heir_ends_at_a_router_in_quarantine(site):
+    for heir in site.heirs:
+        site.stop_router(heir)
+    site.cluster.machines[NodeId(Role.ROUTER, site.absent)].record = None
+    site.cluster.log_external_fault(FaultKind.ROUTER_DISK_LOSS, site.absent, is_active=True)
+    site.cluster.start_router(site.absent)
+    run_seconds(site.cluster, 5)
+    assert site.cluster.routers[site.absent].core.forwarding.inheritance == NO_INHERITANCE
 
 
 @pytest.mark.parametrize("is_heir_reached", [True, False])

@@ -404,7 +404,9 @@ class ControlState:
         self._reconnection.advance(self._generation if may_hold_revoked_allowance else None, now_s)
         if self.settings.mode is Mode.BUDGETED:
             has_traffic = self.admits_traffic and not self.settings.is_before_epoch(now_s)
-            self._claims.advance(self.config, self._record, has_traffic, now_s)
+            self._claims.advance(
+                self.config, self._record, has_traffic, synchronizer.is_starting, now_s
+            )
         self._witnesses.sequence = self._record.sequence
         self._update_forwarding()
 

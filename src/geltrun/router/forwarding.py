@@ -148,7 +148,7 @@ class Forwarding:
         routing_key = self.kind, record.plan, source
         budget_key: object = config, link_state, shares.granted_units, has_grants, limits
         if not admits_traffic:  # The budget is then 0, whatever the link state and the shares.
-            budget_key, self._fit = config, None
+            budget_key, self._fit = (config, inputs.inheritance), None
         self._is_budget_stale |= budget_key != self._budget_key
         is_new_routing = routing_key != self._routing_key
         self._routing_key, self._budget_key = routing_key, budget_key

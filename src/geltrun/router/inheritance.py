@@ -57,6 +57,7 @@ from geltrun.router.declarations import (
     divide_remainder,
 )
 from geltrun.router.lease import RouterRecord
+from geltrun.router.liveness import MAX_HOLD_TIME_S
 from geltrun.router.shares.flooded import RecordKind
 from geltrun.router.shares.timing import FLOODING_BOUND_S
 
@@ -67,6 +68,9 @@ REQUEST_DELAY_S = FLOODING_BOUND_S
 CONFIRMATION_TIMEOUT_S = 3 * FLOODING_BOUND_S
 # A router withdraws its acceptance this long before it ignores an heir that it cannot reach.
 RELEASE_DELAY_S = 2 * FLOODING_BOUND_S
+# An heir that is paused or has a slow device can miss a whole cut, and still use its part at the
+# heal. By this time its device has followed the cut, or its neighbours have blocked its links.
+CUT_RELEASE_DELAY_S = MAX_HOLD_TIME_S
 # A working controller has fenced the routers by then, to revoke the failed one.
 PLAN_REQUEST_DELAY_S = 4 * FLOODING_BOUND_S
 # By then it has ended a handover, or sent the plan for a drain, which waits up to 5 s for loans.
@@ -139,6 +143,7 @@ class SiblingClaims:
         self.inheritance = NO_INHERITANCE
         self.next_deadline_s = math.inf
         self._unreachable_since_s: dict[int, float] = {}  # by heir
+        self._reached_claim_ids: set[int] = set()  # known while their heirs were reachable
         self._named: tuple[int, ...] = ()  # the payload of its claim
         self._request_delay_s = REQUEST_DELAY_S  # for that
         self._claim: ShareRecord | None = None  # the request or claim for that
@@ -152,14 +157,19 @@ class SiblingClaims:
         self._unplanned_drains: set[int] = set()  # siblings drained since the last fence or plan
 
     def advance(
-        self, config: RouterConfig, record: RouterRecord, admits_traffic: bool, now_s: float
+        self,
+        config: RouterConfig,
+        record: RouterRecord,
+        admits_traffic: bool,
+        is_starting: bool,
+        now_s: float,
     ) -> None:
         self.next_deadline_s, kind = math.inf, record.get_lease_state(now_s)[0]
         if (progress := (record.election_id, record.version)) != (self._progress or progress):
             self._controlled_at_s, self._unplanned_drains = now_s, set()
             if self._named[:1] == (_PLAN_CLAIM_MARK,):
                 self._advance_own_claim(config, (), now_s)
-        self._progress, claims = progress, self._follow_claims(config, now_s)
+        self._progress, claims = progress, self._follow_claims(config, is_starting, now_s)
         names = [_decode_integers(claim.payload) for claim in claims]
         is_claimed = any(self._router in each for each in names)
         is_limited = is_claimed or any(each and each[0] != _PLAN_CLAIM_MARK for each in names)
@@ -306,20 +316,32 @@ class SiblingClaims:
             len(config.share),
         )
 
-    def _follow_claims(self, config: RouterConfig, now_s: float) -> list[ShareRecord]:
+    def _follow_claims(
+        self, config: RouterConfig, is_starting: bool, now_s: float
+    ) -> list[ShareRecord]:
         """Return the requests and claims of the slice's other heirs that bind this router."""
         claims = []
         previous, self._unreachable_since_s = self._unreachable_since_s, {}
+        self._reached_claim_ids &= {claim.claim_id for claim in self._database.claims.values()}
         for heir, claim in self._database.claims.items():
             if heir == self._router or heir not in _list_members(config):
                 continue
             if not self._database.find_reachable_routers(self._router)[heir]:
                 # The minimum bounds the delay after a backward step of the clock.
                 self._unreachable_since_s[heir] = since_s = min(previous.get(heir, now_s), now_s)
-                if self._has_elapsed(since_s + RELEASE_DELAY_S, now_s):
+                if self._has_elapsed(since_s + self._compute_release_delay(claim), now_s):
                     continue
+            elif not is_starting:  # It has yet to find its own links down.
+                self._reached_claim_ids.add(claim.claim_id)
             claims.append(claim)
         return claims
+
+    def _compute_release_delay(self, claim: ShareRecord) -> float:
+        """No link of an isolated heir comes up before its device is current."""
+        links = self._database.topology.find_router_links(claim.origin)
+        is_isolated = self._database.link_state.down_links.issuperset(links)
+        may_be_used = claim.claim_id in self._reached_claim_ids and not is_isolated
+        return CUT_RELEASE_DELAY_S if may_be_used else RELEASE_DELAY_S
 
     def _advance_own_claim(
         self, config: RouterConfig, named: tuple[int, ...], now_s: float
