@@ -16,3 +16,11 @@ For the last case, the sequence of a write must leave the neighbourhood. Two des
 
 Both change flooding, which the work on speed may replace, so we built neither. The case needs a snapshot that is younger than the boundary routers' last plans, and so less than a cycle old while their controllers run.
 `test_a_restored_region_resumes_no_old_plan_if_only_its_interior_has_written` shows it as an expected failure.
+
+## The remaining cases, after the work on speed
+
+| Case | Result |
+| --- | --- |
+| Restored without a reboot, with a clock from before cycle 0 | Fixed. A store with a plan is from a later time, whatever the clock shows. `test_a_region_that_is_restored_with_a_wrong_clock_resumes_no_old_plan` failed without it |
+| Restored without a reboot, in two steps | Not built. The inner routers hear of a lost write that follows their own start, exactly as [healthy restarted routers](bugs/restore-stops-routers-that-restarted-earlier.md) do. They could distrust it from a neighbour that has not responded since their start. That would pass the test, but not cover routers further inside, whose neighbours all responded |
+| Only the interior has written | Not built. Telling neighbours of heard sequences covers one more hop, and not a region. A router may pass a sequence on only after it has saved it, or a power loss would look like a restore. So gossip costs a write on every router for each hop and rollout |

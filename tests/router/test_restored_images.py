@@ -146,9 +146,7 @@ def test_a_region_that_is_restored_in_two_steps_resumes_no_old_plan(ring, starts
     assert list_admitting_sites(ring) == [6, 7, 8, 9]
 
 
-@pytest.mark.parametrize(
-    "error_s", [-30.0, 30.0, mark_open_bug(-1000.0, "a start before cycle 0 trusts its store")]
-)
+@pytest.mark.parametrize("error_s", [-30.0, 30.0, -1000.0])
 def test_a_region_that_is_restored_with_a_wrong_clock_resumes_no_old_plan(ring, error_s):
     ring.stop_routers(range(6))
     restore_images(ring, range(6))

@@ -96,7 +96,9 @@ class Recovery:
         latest_sequence = self._compute_sequence_bound(now_s + 2 * settings.clock_error_s)
         self._start_sequence = math.inf if self._is_rebooted else latest_sequence | _TAG_MASK
         # A volume's snapshot can be restored without a reboot, and before cycle 0 no write is lost.
+        # A store with a plan is from a later time, whatever the clock shows.
         may_be_restored = self._is_rebooted or not settings.is_before_epoch(now_s)
+        may_be_restored |= self.record.plan is not None
         if record and self._has_valid_marker and may_be_restored:
             self._image_sequence = max([record.sequence, *record.witnessed_sequences.values()])
         self._responded_neighbours: set[int] = set()
