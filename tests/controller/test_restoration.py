@@ -6,12 +6,15 @@ import numpy as np
 import pytest
 
 from benchmarks.fault_events import find_boundary_links
+from checking.contended_network import AdversarialPlanner
 from geltrun.controller.planning_job import PlanningInputs, PlanningResult
 from geltrun.controller.restoration import MAX_HOLD_S, Restoration
 from geltrun.model.events import FenceAccepted, PlanAccepted
 from geltrun.model.intent import IntentKind
 from geltrun.model.node import NodeId, Role
+from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, Routing
 from geltrun.model.settings import LEASE_CYCLES
+from geltrun.te.planner import SliceRouting
 from tests.controller.scripted_cluster import (
     SETTINGS,
     build_cluster,
@@ -102,6 +105,24 @@ def test_routings_from_before_a_drain_are_not_restored():
     assert list_kinds(cluster, SITES) == ["plan"] * len(SITES)
 
 
+def test_routings_that_would_stop_a_router_are_not_restored(monkeypatch):
+    """Before the outage, the planner had found no path for that router."""
+
+    def omit_first_router(planner, *arguments):
+        routings = compute_routings(planner, *arguments).routings
+        if len(routings) == len(SITES):
+            routings[SITES[0]] = Routing(NO_POLICIES, NO_ALLOWANCE)
+        return SliceRouting(routings, {})
+
+    compute_routings = AdversarialPlanner.compute_routings
+    monkeypatch.setattr(AdversarialPlanner, "compute_routings", omit_first_router)
+    cluster, _ = start_outage()
+    assert cluster.routers[SITES[0]].core.allowance.fraction.any()
+    set_outage(cluster, is_cut=False, is_active=False)
+    run_seconds(cluster, 3)
+    assert cluster.routers[SITES[0]].core.allowance.fraction.any()
+
+
 @pytest.mark.filterwarnings("error")
 def test_the_infinite_share_of_a_rogue_controller_gives_no_invalid_weights():
     config = build_cluster(3).deployment.build_controller_config(0)
@@ -116,12 +137,14 @@ def restore_routings():
         config.network.topology.compute_arc_capacity(),
         Restoration(config, 1),
     )
-    routings = dict.fromkeys(SITES)
+    routings = dict.fromkeys(SITES, Routing(NO_POLICIES, NO_ALLOWANCE))
     result = PlanningResult(
         PlanningInputs(0), "telemetry", 0, routings, {}, None, None, capacity_gbps
     )
     restoration.record_result(result, 0)
-    restoration.record_result(replace(result, routings=dict.fromkeys(SITES[:2])), 50)
+    restoration.record_result(
+        replace(result, routings=dict.fromkeys(SITES[:2], Routing(NO_POLICIES, NO_ALLOWANCE))), 50
+    )
     assert restoration.take_result(0, "router_state", 100, 100).routings is routings
     return restoration, result
 

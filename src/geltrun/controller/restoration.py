@@ -15,6 +15,7 @@ import numpy as np
 
 from geltrun.controller.planning_job import PlanningInputs, PlanningJob, PlanningResult
 from geltrun.controller.reachability import find_reachable_pairs
+from geltrun.controller.reservations import admits_traffic
 from geltrun.model.arrays import BoolArray, FloatArray, sum_by_index
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.events import Trigger
@@ -60,6 +61,7 @@ class Restoration:
         self._inputs = PlanningInputs()
         self._earlier: tuple[PlanningResult, _Coverage] | None = None  # before the outage, if any
         self._installed: _Coverage | None = None  # of the last result; None without an outage
+        self._stops_router = False  # the earlier routings have no allowance for one that has any
         self._onset = OutageOnset()
         self._gain = self._loss_s = 0.0
         self._updated_at_s = -math.inf
@@ -95,6 +97,12 @@ class Restoration:
             self._installed is None and self._has_other_drains(result.inputs)
         ):
             self._earlier, self._installed = (result, coverage), None
+        self._stops_router = any(
+            admits_traffic(result.routings[router].allowance, router, self._topology)
+            for router, routing in (self._earlier[0].routings.items() if self._earlier else ())
+            if router in result.routings
+            and not admits_traffic(routing.allowance, router, self._topology)
+        )
         self._update_gain(now_s)
 
     def take_result(
@@ -148,7 +156,7 @@ class Restoration:
     def _get_usable_result(self) -> PlanningResult | None:
         inputs = self._inputs
         is_usable = inputs.frozen_routings is None and not self._has_other_drains(inputs)
-        return self._earlier[0] if self._earlier and is_usable else None
+        return self._earlier[0] if self._earlier and is_usable and not self._stops_router else None
 
     def _update_gain(self, now_s: float) -> None:
         self._loss_s += self._gain and self._gain * max(now_s - self._updated_at_s, 0.0)
