@@ -8,7 +8,8 @@
 
 **Fix.** The last poll waits for the open one, like any other request.
 
-**What is left.** One of ten takeovers still had a second one, beside other cases on two cores: instance 2 followed instance 1 after 0.54 s, before its next poll could show the heartbeat. The delays differ by 0.75 s, but the standbys' polls can be 0.5 s out of phase.
-By the code that race is older, which no run has confirmed. It costs one campaign, and CI does not run the case.
+**A second cause.** One of ten takeovers still had a second one, beside other cases on two cores: instance 2 followed instance 1 after 0.54 s, before its next poll could show the heartbeat. The delays differ by 0.75 s, but the standbys' polls can be 0.5 s out of phase.
+A simulation of ten phases showed it in one: the takeovers were due 0.23 s apart. A standby now counts its delay from the timeout of the heartbeats, which each reply dates, and not from its own poll.
+They are then 0.72 s apart in every phase, and up to 0.5 s sooner. Round trips of over about 0.25 s can still cause a second takeover. CI does not run the case.
 
-**Test.** `test_a_router_has_only_one_open_poll`, and the case `core/dropped-first-heartbeat-causes-second-takeover`.
+**Test.** `test_a_router_has_only_one_open_poll`, `test_only_one_standby_takes_over_at_any_phase_of_their_polls`, and the case `core/dropped-first-heartbeat-causes-second-takeover`.

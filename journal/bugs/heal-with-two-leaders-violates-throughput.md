@@ -23,3 +23,15 @@ Each router whose heartbeats resume restarts a standby's delay once. With only t
 **Cost.** If the winner stops just before the heal, the loser leads again only after a standby's delay. After a partition of a few seconds, a poll waits for TCP's retransmission, where a new one would have connected.
 
 **Test.** `tests/controller/test_overload.py`, `test_a_router_has_only_one_open_poll` and `test_only_the_last_request_follows_an_open_one`. [The measurements](../recovery-at-the-limits.md#a-heal-with-two-leaders) show what is left.
+
+## A second reading of the lower ID
+
+Another model checked that a revoked router's lower election ID needs no rebuild, and agrees. Let A have revoked X in generation G, which is A's election ID, and let B have a lower ID. The rebuild matters only if B has sent a plan that is in force beside A's.
+
+- A router that knows G refuses a fence that does not name it. An instance that names G has seen it, and has campaigned with a higher ID. So B reaches only routers that lack G.
+- Behind the cut, those hear of G before their links come up, and then hold nothing. If B has a generation of its own, it is either earlier and loses, or later, which A reads from the same reply.
+- If members have forgotten G, their own reports still count, since they are not revoked. X alone gives A no quorum: it votes only with a member that has run since the announcement, and such a member knows G.
+- If X reports a plan in force, because G has ended, its reply is not neutral. A reserves that plan, and needs a new quorum.
+- The exception ends with X's first plan or A's next campaign, each of which clears `is_revoked`.
+
+This was by reading; no new test came of it.

@@ -25,6 +25,7 @@ from tests.controller.scripted_cluster import (
     run_cycles,
     run_seconds,
     start_cluster,
+    start_second_controller,
 )
 from tests.controller.test_revocation import (
     compute_used_share,
@@ -733,3 +734,48 @@ def test_router_that_holds_its_links_down_joins_no_generation():
     assert router.synchronizer.down_links and router.status.election_id == election_id
     run_seconds(cluster, 5)
     assert [reply.refusal for reply in replies] == [None]
+
+
+def test_a_replaced_leader_does_not_repeat_an_announcement_that_no_member_has_received():
+    """The other members have left its generation, so it would stop them."""
+
+    def block_announcement(sender, receiver):
+        if sender is first.machine and first.core._election._generation.generation_id:
+            channels[:] = [{sender, each.machine} for each in cluster.routers.values()]
+            del cluster.environment.draw_message_delays
+        return type(cluster.environment).draw_message_delays(cluster.environment, sender, receiver)
+
+    cluster = start_cluster(4)
+    first, channels = cluster.find_controller(CONTROLLER), cluster.environment.blocked_pairs
+    cluster.environment.draw_message_delays = block_announcement
+    cluster.stop_router(5)
+    run_seconds(cluster, 5)
+    second = start_second_controller(cluster)
+    channels.append({second.machine, cluster.routers[3].machine})
+    run_cycles(cluster, 0.3)
+    assert {cluster.routers[site].status.election_id for site in (2, 4)} == {
+        second.core.election_id
+    }
+    channels.remove({first.machine, cluster.routers[3].machine})
+    run_seconds(cluster, 20)
+    assert list_kinds(cluster, [2, 3, 4]) == ["plan"] * 3
+    assert not cluster.routers[2].core._generation
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it was sent before the heal")
+def test_an_announcement_that_arrives_after_a_heal_stops_no_router():
+    cluster = start_cluster(has_chain=True)
+    links = [get_link(site, hub) for site in (2, 3) for hub in (0, 1)]
+    links += cluster.routers[3].synchronizer.bundles[4]
+    cluster.environment.delays_s |= {cluster.routers[site].node: None for site in (2, 3)}
+    cluster.environment.delays_s[cluster.routers[4].node] = 0.6
+    set_links_failed(cluster, links, True)
+    election = cluster.find_controller(CONTROLLER).core._election
+    for _ in range(3000):
+        if not election._generation.generation_id:
+            run_seconds(cluster, 0.01)
+    if cluster.routers[4].core._generation or not election._generation.generation_id:
+        pytest.fail("no announcement is in flight")
+    set_links_failed(cluster, links, False)
+    run_seconds(cluster, 3)
+    assert list_kinds(cluster, [2, 3, 4]) == ["plan"] * 3

@@ -22,6 +22,7 @@ from tests.controller.scripted_cluster import (
     start_cluster,
     start_second_controller,
 )
+from tests.controller.test_revocation import get_link, set_links_failed
 from tests.lab.simulation import planted_bugs
 
 SITES = (2, 3, 4, 5, 6)
@@ -303,3 +304,54 @@ def test_revoked_router_gets_a_plan_while_no_instance_has_telemetry(is_leader_ki
     (leader,) = list_leaders(cluster)
     run_cycles(cluster, 2)
     assert (list_leaders(cluster), leader > 0) == ([leader], is_leader_killed)
+
+
+@pytest.mark.parametrize("index", range(10))
+def test_only_one_standby_takes_over_at_any_phase_of_their_polls(index):
+    """In one case the heartbeats time out between the poll of instance 0 and that of instance 1."""
+    phases_s = 0.05 * index + 0.01, 0.05 * index + 0.06
+    cluster = build_cluster(3, instance_count=3)
+    nodes = cluster.list_controller_nodes(0)
+    cluster.environment.delays_s = dict.fromkeys(nodes, 0.04)
+    cluster.start_nodes()
+    for node, phase_s in zip(nodes[:2], phases_s, strict=True):
+        cluster.crash_process(cluster.find_controller(node), 10 + phase_s)
+    run_seconds(cluster, 20)
+    assert list_leaders(cluster) == [2]
+    cluster.stop_controller(cluster.find_controller(nodes[2]))
+    run_seconds(cluster, 10)
+    assert (list_leaders(cluster), count_takeovers(cluster)) == ([0], 2)
+
+
+def test_an_unlisted_copy_takes_over_when_a_router_restarts_without_its_leader():
+    cluster = start_cluster()
+    second = start_second_controller(cluster)
+    run_seconds(cluster, 110)
+    assert [each.core.is_standby for each in cluster.controllers[0]] == [True, False]
+    cluster.stop_controller(second)
+    for site in 2, 3, 4:
+        restart_router_without_store(cluster, site)
+    run_seconds(cluster, 10)
+    assert all(each.core.allowance.fraction.any() for each in cluster.routers.values())
+
+
+def test_a_standby_replaces_a_leader_that_misses_a_router_beside_adjacent_failed_ones():
+    """No router advertises the link between those as down."""
+    cluster = start_cluster(7, instance_count=2, has_chain=True)
+    for site in 7, 8:
+        cluster.stop_router(site)
+    block_messages(cluster, 0, SITES[1:2])
+    run_seconds(cluster, 10)
+    assert (list_leaders(cluster), find_last_sender(cluster, SITES[1])) == ([1], "controller-0-1")
+
+
+def test_instances_do_not_alternate_beside_a_cut_that_only_the_leader_reaches_across():
+    cluster = start_cluster(7, instance_count=2, has_chain=True)
+    links = [get_link(site, hub) for site in (7, 8) for hub in (0, 1)]
+    set_links_failed(cluster, [*links, cluster.scenario.topology.link_count - 2], True)
+    block_messages(cluster, 1, [7, 8])
+    run_seconds(cluster, 10)
+    block_messages(cluster, 0, SITES[1:2])
+    run_seconds(cluster, 40)
+    assert list_leaders(cluster) == [0]
+    assert count_takeovers(cluster) <= 3

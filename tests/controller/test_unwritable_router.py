@@ -2,7 +2,12 @@
 
 import pytest
 
+from geltrun.lab.simulation.environment import WriteOutcome
+from geltrun.model.settings import LEASE_CYCLES
+from tests.controller import scripted_cluster
+from tests.controller.scripted_cluster import run_cycles, run_seconds
 from tests.controller.test_generations import fill_disks
+from tests.controller.test_revocation import SITES, require_admission
 from tests.router.shares.test_lending import (
     FIRST_PAIR,
     SECOND_PAIR,
@@ -20,3 +25,33 @@ def test_an_idle_router_that_cannot_write_leaves_its_link_to_the_others():
         pytest.fail("the traffic does not fit before the fault")
     fill_disks(cluster, [1])
     assert measure_bottleneck_gbps(cluster, 60, 70) > 0.95 * 95
+
+
+@pytest.mark.parametrize("delay_cycles", [0, 1])
+@pytest.mark.parametrize("instance_count", [1, 2])
+def test_a_failed_router_is_revoked_beside_one_that_cannot_write(instance_count, delay_cycles):
+    cluster = scripted_cluster.start_cluster(len(SITES), instance_count)
+    fill_disks(cluster, [3])
+    run_cycles(cluster, delay_cycles)
+    cluster.stop_router(6)
+    require_admission(cluster, [2, 4, 5])
+    run_seconds(cluster, 20)
+    assert cluster.revoked_sites == {6}
+    run_cycles(cluster, LEASE_CYCLES + 1)
+    assert cluster.routers[3].core.admits_traffic
+    cluster.stop_router(3)
+    for site in 3, 6:
+        cluster.start_router(site)
+    run_seconds(cluster, 20)
+    assert all(each.core.allowance.fraction.any() for each in cluster.routers.values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every connected router must join")
+def test_a_failed_router_is_revoked_beside_one_whose_write_hangs():
+    cluster = scripted_cluster.start_cluster(len(SITES))
+    cluster.environment.draw_write_outcome = lambda node: (
+        WriteOutcome(duration_s=1e4) if node.index == 3 else WriteOutcome()
+    )
+    cluster.stop_router(6)
+    run_seconds(cluster, 60)
+    assert cluster.revoked_sites == {6}

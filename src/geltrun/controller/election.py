@@ -13,9 +13,10 @@ Invariants, among the instances of one generation (docs/design/elections.md has 
    reach are therefore within their safe allowances, even if a deposed instance still runs.
 4. A campaign *revokes* disconnected routers by starting a generation that all the others join. No
    link to a revoked router comes up without telling it, so it counts as fenced and empty.
-5. Routers that cannot write keep a fence in memory if they are revoked, or if no majority can vote
-   without them. Such a *volatile* fence counts only towards the quorum of all routers, and only on
-   a minority. Every other quorum thus has a router that has saved the fence, or has been revoked.
+5. Routers that cannot write keep a fence in memory if they are revoked, if they must join a
+   generation, or if no majority can vote without them. Such a *volatile* fence counts only towards
+   the quorum of all routers, and only on a minority. Every other quorum thus has a router that has
+   saved the fence, or has been revoked.
 6. Until this instance sends a revoked router a plan, no other instance can have its vote. So it
    votes with any member that has run since the announcement, which every quorum of all routers
    includes. Routers that return one by one thus need no further generation.
@@ -295,10 +296,24 @@ class Election:
             self._revoking_routers = routers - returned_routers
             for router in returned_routers:
                 sessions[router].reset_fence()  # It joins as a member.
-        elif returned_routers and self._is_announcement_void(now_s):
+        elif self._is_announcement_void(now_s) and (
+            returned_routers or self._has_outdated_members()
+        ):
             self._revoking_routers = set()  # Repeating it would stop them.
         else:
             self._revoking_routers = {s for s in routers if not sessions[s].has_had_plan}
+
+    def _has_outdated_members(self) -> bool:
+        """Return whether a member lacks the generation long after the others have joined it.
+
+        Another instance may have sent them plans since, with which they leave it.
+        """
+        outdated_at_s = self._announce_until_s + MAX_REPORT_AGE_S
+        return any(
+            each.status and each.status.clock_s > outdated_at_s and self._lacks_generation(router)
+            for router, each in self.sessions.items()
+            if router not in self._revoking_routers
+        )
 
     def _is_announcement_void(self, now_s: float) -> bool:
         is_stored = any(map(self._has_stored_generation, self.sessions))
@@ -350,10 +365,9 @@ class Election:
     def _needs_volatile_fences(self) -> bool:
         def can_vote(router: int) -> bool:
             session = self.sessions[router]
-            has_vote = session.can_vote_in_campaign or (session.is_unwritable and session.is_voter)
-            return has_vote and router not in self.disconnected_routers
+            return session.can_vote_in_campaign or (session.is_unwritable and session.is_voter)
 
-        has_voters = self._is_majority(can_vote)
+        has_voters = self._is_majority(can_vote) and not self.disconnected_routers
         return not (has_voters or self._is_majority(lambda s: self.sessions[s].is_unwritable))
 
     def _has_stored_generation(self, router: int) -> bool:

@@ -49,6 +49,7 @@ class _Contact:
     lateness_s: float = 0.0  # of the last reply to a poll
     has_heartbeats: bool = True  # by the last reply
     may_have_heartbeats: bool = True  # also if they may only be as late as this instance's polls
+    heartbeat_timeout_at_s: float = -math.inf  # of that flag; -inf if the router has had none
     needs_plan: bool = False  # it is empty and can write, by the last reply
     poll_times_s: deque[float] = field(default_factory=lambda: deque(maxlen=MAX_TIMED_POLL_COUNT))
     clock_offset_s: float = math.inf  # the most by which the router's clock is ahead
@@ -133,6 +134,8 @@ class RouterMonitor:
             contact.timeout_at_s = math.inf
         if status.heartbeat_age_s == math.inf:
             contact.active_id = 0
+            if self._is_standby and not self._has_standbys and contact.has_heartbeats:
+                self.expedite_polls()  # An unlisted copy would next poll in up to 0.6 cycles.
 
     def record_disconnection(self, router: int, now_s: float) -> None:
         contact = self._contacts[router]
@@ -149,6 +152,7 @@ class RouterMonitor:
         if not reply.election_id:
             contact.lateness_s = contact.compute_lateness(reply, now_s)
         # The leader sends a heartbeat only after a reply, so a slow router delays it twice.
+        contact.heartbeat_timeout_at_s = now_s + remaining_s + 2 * contact.lateness_s
         contact.may_have_heartbeats = remaining_s + 2 * contact.lateness_s > 0
         is_empty = reply.status.kind is ForwardingKind.EMPTY
         contact.needs_plan = is_empty and not reply.status.has_failed_write
@@ -179,11 +183,12 @@ class RouterMonitor:
             self._cut, self.cut_at_s = cut, self._bundles_changed_at_s
             self.revocable_at_s = self.cut_at_s + CUT_SETTLING_TIME_S * has_cut
         can_lead = can_plan and self.is_quorum(self._reached_routers)
-        if can_lead and not election_id and self._reaches_more_than_leader():
+        if can_lead and not election_id and self._reaches_more_than_leader(now_s):
             has_leader = any(
                 self._contacts[router].has_heartbeats for router in self._reached_routers
             )
-            delay_s = self._takeover_delay_s + RECONNECTION_DELAY_S * has_leader
+            delay_s = self._takeover_delay_s
+            delay_s += RECONNECTION_DELAY_S if has_leader else -self._compute_poll_lag(now_s)
             self.takeover_at_s = min(self.takeover_at_s, now_s + delay_s)
         elif not election_id and self._needs_interim_leader(now_s):
             delay_s = self._takeover_delay_s + INTERIM_DELAY_S
@@ -228,6 +233,15 @@ class RouterMonitor:
             *(each.polled_at_s + each.poll_delay_s for each in self._contacts.values()),
             *(self._contacts[router].timeout_at_s for router in self.answering_routers),
         )
+
+    def _compute_poll_lag(self, now_s: float) -> float:
+        """Return by how much the polls have followed the last timeout of a heartbeat.
+
+        The standbys' polls are out of phase by nearly as much as their delays differ.
+        """
+        timeout_at_s = max(self._contacts[e].heartbeat_timeout_at_s for e in self._reached_routers)
+        lag_s = now_s - timeout_at_s
+        return min(max(lag_s, 0.0), MIN_POLL_INTERVAL_S) if lag_s < math.inf else 0.0
 
     def _postpone_takeover(self, router: int) -> None:
         """The leader is still reconnecting, as at a heal. Each router restarts the delay once."""
@@ -287,8 +301,16 @@ class RouterMonitor:
             and self.is_quorum(self._reached_routers)
         )
 
-    def _reaches_more_than_leader(self) -> bool:
+    def _reaches_more_than_leader(self, now_s: float) -> bool:
+        """Disconnected routers have probably failed together, which leaves their links up.
+
+        But the leader may reach them across a cut, and would then take the slice back. So they
+        count for a cycle after this instance has led.
+        """
+        routers = self._linked_routers or self._retired_routers
+        if now_s >= self._led_at_s + self._cycle_s:
+            routers = routers - self.disconnected_routers
         contacts = [self._contacts[router] for router in self._reached_routers]
         missed_count = sum(not each.may_have_heartbeats for each in contacts)
-        max_leader_count = len(self._linked_routers or self._retired_routers) - missed_count
+        max_leader_count = len(routers) - missed_count
         return len(contacts) > max_leader_count or missed_count == len(contacts)

@@ -149,7 +149,7 @@ def delay_takeover(monkeypatch):
 
 
 def ignore_heartbeats(monkeypatch):
-    monkeypatch.setattr(RouterMonitor, "_reaches_more_than_leader", lambda _: True)
+    monkeypatch.setattr(RouterMonitor, "_reaches_more_than_leader", lambda *_: True)
 
 
 def wait_for_every_neighbour(monkeypatch):
