@@ -10,7 +10,7 @@ with a plan in force and a generation that revokes this router: both hold the sa
 
 import math
 
-from checking.invariants import CheckedCluster, InvariantError
+from checking.invariants import CheckedCluster, InvariantError, has_lagging_device
 from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.model.clock import ClockState
 from geltrun.model.messages import Generation
@@ -28,7 +28,9 @@ class ContainmentChecker:
 
     def check_state(self) -> None:
         cluster, now_s = self._cluster, self._cluster.scheduler.now_s
-        if self._checked_length == len(cluster.history):
+        # A device begins to lag without any event in the history.
+        is_lagging = any(map(has_lagging_device, cluster.routers.values()))
+        if self._checked_length == len(cluster.history) and not is_lagging:
             return
         speakers = cluster.link_layer.speakers
         down_links = cluster.link_layer.failed_links.union(

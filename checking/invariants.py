@@ -223,7 +223,7 @@ class CheckedCluster(SimulatedCluster):
             speakers.keys() - self.link_layer.paused_at_s.keys() - self.link_layer.withdrawn_sites
         )
         if not includes_lagging:
-            routers -= {index for index, each in self.routers.items() if _has_lagging_device(each)}
+            routers -= {index for index, each in self.routers.items() if has_lagging_device(each)}
         return {
             router: {
                 neighbour
@@ -459,7 +459,7 @@ class CheckedCluster(SimulatedCluster):
         )
 
 
-def _has_lagging_device(router: RouterProcess) -> bool:
+def has_lagging_device(router: RouterProcess) -> bool:
     """Such a router holds its responses, so it brings no link up and passes no time on."""
     gate = router.sequencer.gate
     return bool(gate and (gate.error or gate.compute_lag(router.read_clock()) > MAX_DEVICE_LAG_S))

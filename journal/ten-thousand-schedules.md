@@ -16,6 +16,25 @@ Every second block of 20 inheritance seeds had `--devices`.
 - 99108545 and 99109871 fail on 28551a09 too. The other six pass there, but any change shifts the draws, so that shows no regression. 28551a09 had none in 2,000, which a rate of 8 in 10,000 gives one time in five. We ran no baseline of equal size.
 - In the three `release` violations that we read, the claimed router was `empty`, and so admitted nothing anyway. We did not find why its claim outlasted the deadline.
 - In 98300546, a rollout's phase gave a router an empty plan while others returned. In 98000129, a router with the right time took that of a starting neighbour whose wall clock was 2,151 s off.
-  In 99104287, a slice held 80% of two arcs more than their policer passed, 8 ms after a paused router resumed. The arcs' capacity held. Trace this one first. None of these is traced further, and the others not at all.
+  In 99104287, a slice held 80% of two arcs more than their policer passed, 8 ms after a paused router resumed. The arcs' capacity held.
 
 Command sequences 0 to 499 on 0dcbf80c: 26 have a violation (25 before), all of predicted losses. 49 refusals were harmless (50 before).
+
+## Their causes
+
+Each seed was replayed on its commit, with a note at every change of a router's generation, store, clock and claims.
+
+| Seeds | Cause | Result |
+| --- | --- | --- |
+| 99104287 | A skipped switch of the policers did not count as a skipped step | [Fixed](bugs/missed-policer-step-exceeds-policer.md) |
+| 99103963 | A replaced leader repeated its announcement | [Fixed](bugs/replaced-leader-repeats-announcement.md) |
+| 98300546 | A restored result had an empty routing | [Fixed](bugs/restoration-stops-router.md) |
+| 99104980 | An unlisted copy did not poll a restarted router | [Fixed](bugs/unlisted-copy-ignores-restarted-router.md) |
+| 98301094 | The claim had ended. `Forwarding.inheritance`, which the checker reads, was not updated while the router admitted nothing | Fixed; no traffic was affected. `test_the_claim_of_a_failed_heir_ends_at_a_router_in_quarantine` |
+| 99109070 | The router's device had never confirmed its link, so it was rightly revoked. The checker looked for lagging devices only at logged events, and had counted the link as up for 19 s | The checker now also runs at every event while a device lags |
+| 99102764 | A suspended member on its safe plan resumed with a generation that the others had forgotten | Open: `test_paused_member_without_the_revoked_allowance_stops_no_router_when_it_resumes` |
+| 98300051, 98300453 | A controller that reached only a cut-off router announced a generation, which arrived 0.1 to 0.6 s after the heal | Open: `test_an_announcement_that_arrives_after_a_heal_stops_no_router`. A router could refuse it by its own link state. That was not built: a heal a moment later has the same result, and a member with late link state would delay every revocation |
+| 99109871 | A vote of skewed clocks ended by its timeout, and set a running router back by 1 s | Open: `test_a_majority_of_skewed_clocks_confirms_a_time_before_the_timeout` |
+| 99102925 | A clock that was 1 s behind was stopped for 1.8 s. In holdover it counts votes within twice the clock error, so one neighbour at -1 s confirmed it, and all took that time | Open: `test_no_majority_confirms_a_clock_that_was_stopped_for_under_two_clock_errors`. That width spares running routers a step after a pause, and was left alone |
+| 98000129 | After a blackout, a router between two wrong wall clocks took their time. It passes on no vote that is far from its own clock, so the right ones on its two sides never formed a majority | Open: `test_right_clocks_form_a_majority_across_routers_with_wrong_ones`. Far votes are dropped because nothing would revise them; keeping them needs versions, which [the design](electing-one-time.md) avoids |
+| 99108545, 98300074 | A start connected routers that had all restarted, so none had grants. The start, the links' release and the revocation's timeout of 3 s add up to 5.0 to 5.2 s, with share messages of 0.4 s | Open: `test_the_floor_ends_within_the_deadline_when_a_start_connects_routers_without_grants`. The cause is inferred from that script, which has the seeds' topologies and last faults. A shorter timeout would only revoke loans more often |

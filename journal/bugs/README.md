@@ -733,3 +733,10 @@
 - [One live counter made a whole device count as live](one-live-counter-throttles-cached-device.md)
 - [Numeric names that were saved as floats permuted the traffic](float-site-ids-permute-traffic.md)
 - [An array of failed links made a device unreadable](failed-link-array-hides-device.md)
+- [A router that had missed the switch of the policers used its new share at once](missed-policer-step-exceeds-policer.md)
+- [The routings from before an outage stopped a router](restoration-stops-router.md)
+- [A replaced leader announced a generation that its members had left](replaced-leader-repeats-announcement.md)
+- [An unlisted second controller left a restarted router empty for minutes](unlisted-copy-ignores-restarted-router.md)
+- [Beside two adjacent failed routers, no standby replaced a leader that missed a router](dead-site-prevents-takeover.md)
+- [A router that could not write kept a failed router's allowance from the others](unwritable-router-blocks-failover.md)
+- [An heir's slow device missed a cut, and shared an arc with its sibling after the heal](slow-heir-misses-cut.md)

@@ -23,3 +23,6 @@ Keeping their old plans then is not safe: a controller of the new deployment can
 The test on processes first took three accepted plans as proof that the link was up, and failed once in CI with a capacity of 0. Two links were down after the restart,
 and the three plans came within 0.1 s. With staggered starts, one run of four showed the same, and the link returned with 300 Gbps after 3 s. The test now waits for the link's first capacity, which must be 300.
 A second reader found it as strict. Why the links went down was not traced: their ends started only 20 to 60 ms apart, and one end of link 1 still ran the first deployment.
+
+A second model looked for a fix of the open case, and found none. The running routers' stores and files equal those of a cluster that never migrated, so no rule can act before the record returns.
+Afterwards, only the safe allowances are known to fit beside plans of the new deployment, until a controller has fenced the routers. It is listed as an inherent limit.

@@ -20,6 +20,7 @@ from tests.controller.scripted_cluster import (
     build_cluster,
     restart_router_without_store,
     run_cycles,
+    run_seconds,
 )
 from tests.topologies import build_topology
 
@@ -536,3 +537,35 @@ def test_a_first_start_at_cycle_0_corrects_a_clock_that_only_its_neighbours_woul
     ring = Ring([1.8, 0.0, -0.8], epoch_s=1.9)
     ring.run_for(20)
     assert ring.list_clock_errors() == pytest.approx([0] * len(SITES), abs=1.0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no vote crosses another time")
+def test_right_clocks_form_a_majority_across_routers_with_wrong_ones():
+    ring = Ring()
+    ring.stop_routers(SITES)
+    ring.step_wall_clocks([3, 5], -2000.0)
+    ring.start_routers(range(9))
+    ring.run_for(10)
+    ring.assert_recovered()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a clock in holdover may differ by the tolerance"
+)
+def test_no_majority_confirms_a_clock_that_was_stopped_for_under_two_clock_errors():
+    cluster = build_cluster(1, slices=(0, 1))
+    cluster.environment.draw_clock_offset = lambda _: -0.9
+    cluster.start_nodes()
+    run_seconds(cluster, 5)
+    for hub in 0, 1:
+        cluster.stop_router(hub)
+    cluster.set_process_paused(cluster.routers[2], True)
+    run_seconds(cluster, 1.8)
+    cluster.routers[2].boot_offset_s -= 1.8
+    cluster.set_process_paused(cluster.routers[2], False)
+    for hub in 0, 1:
+        run_seconds(cluster, 5)
+        cluster.start_router(hub)
+    run_seconds(cluster, 10)
+    errors_s = [each.read_clock() - cluster.scheduler.now_s for each in cluster.routers.values()]
+    assert min(errors_s) > -2.5

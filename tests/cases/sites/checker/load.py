@@ -197,7 +197,8 @@ class RecordedCluster(GeneratedCluster):
             pairs = pairs[::2] if kind in ("one_way", "mute") else pairs
             action, priority = "add" if is_active else "delete", 100 + hash((kind, name)) % 30000
             lines = [
-                f"rule {action} priority {priority} from {self.hosts[a]} to {self.hosts[b]} blackhole"
+                f"rule {action} priority {priority} "
+                f"from {self.hosts[a]} to {self.hosts[b]} blackhole"
                 for a, b in pairs
             ]
             run_program("ip", "-batch", "-", input="\n".join(lines) + "\n")
