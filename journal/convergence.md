@@ -22,4 +22,16 @@ Seeds 10000 to 10059 passed on 28551a09. Of seeds 11000 to 11399 on d8cdc70d, se
 - Three passed after the changes to the relays, but only because the *fresh* cluster then carried less: 1,138 instead of 1,200 Gbps in seed 11309. So these networks have several stable divisions of the shares, and the cluster can start in a poor one too.
   Whether those changes make that likelier is not known.
 
-On 0dcbf80c, seven of the same 400 failed: 11098, 11114, 11145, 11200, 11303, 11305 and 11306. The worst is 11305, with 1,109 against 1,186 of 1,200 Gbps. Start there.
+On 0dcbf80c, seven of the same 400 failed: 11098, 11114, 11145, 11200, 11303, 11305 and 11306. The worst is 11305, with 1,109 against 1,186 of 1,200 Gbps.
+
+## The seven, traced
+
+None was a state that outlasted its cause.
+
+| Seeds | Cause | Now |
+| --- | --- | --- |
+| 11114, 11145, 11200, 11305, 11306 | Their devices take one or two paths per policy. The planner kept the paths with the most flow in a fractional solution, which its warm start decides. In 11305 that was a path of 98 Gbps beside a free one of 175. A fresh cluster could do worse too: 911 against 968 Gbps in 11145 | They pass, since the planner [packs the flows](packing-few-paths.md) |
+| 11098, 11303 | The two measurements are taken in different cycles, with different errors of the readings. A cluster without any change carried between 425 and 446 Gbps in 11303 | They still fail |
+
+In those two, we sampled both clusters every 20 s for five minutes. The one with the faults carried 819.9 and 442.4 Gbps on average, and the fresh one 818.3 and 438.8.
+We had first suspected the relays, but four of the seven have static shares. The check is unchanged: a longer mean would also hide a loss that lasts for a few minutes.

@@ -23,7 +23,8 @@ The siblings of a router that is drained do the same, and that router declares 1
 
 - A declaration could not change during a claim, and still cannot. A router that needs another one refuses claims and requests until all have been withdrawn. If it refused only claims, two heirs that are out of phase could keep it at 1%.
 - At an undrain the heirs go back to a request at once. Waiting for the timeout held the returned router at 1% for 3 s.
-- A drain counts only if the router hears of it while it admits traffic. Otherwise each restart beside a drained sibling would flood declarations beside a working controller.
+- A drain in the router's store counts only if its previous process has left a plan claim. Otherwise each restart beside a drained sibling would flood declarations beside a working controller.
+  The first fix ignored every drain at a start. A model that tested it restarted an heir, and the site admitted 43 of 70 Gbps from then on.
 - The delay is 8 s, since the plan for a drain waits up to 5 s for loans, and a declaration holds a new plan back for a round trip.
 - The field is absent from other plans, so their digests are those of 0.6.0. A router of another version is not sent it, since it would log another digest.
 
@@ -32,8 +33,8 @@ The other three admitted 55 to 67 Gbps. Their controller stopped between the two
 
 **Cost.** One optional field of a plan. The site still loses traffic for 8 s. A controller that needs over 8 s for the plan of a drain, and makes no handover, causes one claim.
 
-**Still open.** A frozen slice has no heirs for a drain, since a controller that runs sends no plan there either, and its next renewal would end the claim. An heir that restarts forgets the drain.
+**Still open.** A frozen slice has no heirs for a drain, since a controller that runs sends no plan there either, and its next renewal would end the claim. An heir that restarts within those 8 s forgets the drain. Each router of the slice that stops or returns interrupts the claim for another 8 s.
 The guard predicts the loss of the first 8 s as if it lasted.
 
 **Test.** `test_a_controller_that_stops_during_a_handover_leaves_the_planned_allowances`, `test_routers_finish_a_handover_of_classes_whose_controller_has_stopped`, `test_heirs_divide_the_planned_allowance_of_a_drained_sibling`,
-`test_an_undrained_router_regains_its_planned_allowance_while_other_heirs_keep_claiming`, and the case `sites/controller-stops-during-handover`. `test_heirs_inherit_from_a_drained_sibling_in_a_frozen_slice` is an expected failure.
+`test_an_heir_that_restarts_inherits_from_a_drained_sibling`, `test_an_undrained_router_regains_its_planned_allowance_while_other_heirs_keep_claiming`, and the case `sites/controller-stops-during-handover`. `test_heirs_inherit_from_a_drained_sibling_in_a_frozen_slice` is an expected failure.

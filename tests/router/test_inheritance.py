@@ -328,6 +328,19 @@ def test_an_undrained_router_regains_its_planned_allowance_while_other_heirs_kee
     assert site.cluster.routers[site.heirs[-1]].core.forwarding.inheritance.inherited_part
 
 
+@pytest.mark.parametrize("is_down_at_drain", [False, True])
+def test_an_heir_that_restarts_inherits_from_a_drained_sibling(is_down_at_drain):
+    site = Site(has_controllers=True)
+    site.cluster.stop_controller(site.controller)
+    if not is_down_at_drain:
+        site.set_drain(site.absent)
+        run_seconds(site.cluster, 10)
+    site.cluster.crash_process(site.cluster.routers[site.heirs[0]], 2.0)
+    site.set_drain(site.absent)
+    run_seconds(site.cluster, 13)
+    assert site.have_heirs_inherited()
+
+
 def test_a_drain_and_a_reboot_beside_a_working_controller_flood_no_claim():
     site = Site(has_controllers=True)
     site.set_drain(site.absent)

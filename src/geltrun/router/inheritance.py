@@ -153,7 +153,7 @@ class SiblingClaims:
         self._controlled_at_s = -math.inf  # when those last changed
         self._failed_siblings: set[int] = set()
         self._failed_at_s: dict[int, float] = {}  # by heir with a plan; when its sibling failed
-        self._drained_routers: frozenset[int] = frozenset()
+        self._drained_routers: frozenset[int] | None = None  # until the first step
         self._unplanned_drains: set[int] = set()  # siblings drained since the last fence or plan
 
     def advance(
@@ -176,7 +176,7 @@ class SiblingClaims:
         plan = record.plan if kind is ForwardingKind.PLAN and not config.other else None
         plan = plan if plan and plan.deployment_id == config.deployment_id else None
         self._follow_failures(config, claims, now_s)
-        self._follow_drains(config, admits_traffic, now_s)
+        self._follow_drains(config, now_s)
         needed = self._compute_declaration(config, plan, claims) if plan and claims else ()
         declared = self._get_acceptance(self._router).declaration
         if is_outdated := bool(needed and declared and needed != declared):
@@ -216,15 +216,17 @@ class SiblingClaims:
             self._failed_at_s[self._router] = now_s if is_new else previous[self._router]
         self._failed_siblings = siblings
 
-    def _follow_drains(self, config: RouterConfig, admits_traffic: bool, now_s: float) -> None:
-        """A drain that the router learns of in a synchronization may be older than its plan."""
-        previous, routers = self._drained_routers, self._database.link_state.withdrawn_routers
+    def _follow_drains(self, config: RouterConfig, now_s: float) -> None:
+        """A stored drain counts only if the router's previous process has left a plan claim."""
+        routers = self._database.link_state.withdrawn_routers
+        previous = routers if self._drained_routers is None else self._drained_routers
+        self._drained_routers, claim = routers, self._database.claims.get(self._router)
+        if claim and claim != self._claim and _is_for_plans(claim):
+            previous = frozenset()
         if routers == previous:
             return
-        if admits_traffic:
-            self._unplanned_drains |= config.sibling_fractions.keys() & routers - previous
+        self._unplanned_drains |= config.sibling_fractions.keys() & routers - previous
         self._unplanned_drains &= routers
-        self._drained_routers = routers
         has_undrain = not (previous - routers).isdisjoint(_list_members(config))
         if has_undrain and self._claim and _is_plan_claim(self._claim):
             self._flood_claim(_PLAN_REQUEST, now_s)  # That router needs a new declaration.

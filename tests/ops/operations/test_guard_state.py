@@ -120,9 +120,11 @@ def test_router_drain_without_a_controller_is_predicted_with_the_plans_in_force(
     cluster = SimulatedSites(SHARED_SCENARIO)
     cluster.stop_controllers()
     predicted_gbps = cluster.build_guard(A1_DRAIN).predict_loss().total_gbps
-    cluster.write_flag(IntentKind.ROUTER_DRAIN, A1)
+    cluster.write_flag(IntentKind.ROUTER_DRAIN, A1, duration_s=7.5)
     assert predicted_gbps == pytest.approx(80 - cluster.compute_admitted_gbps(), abs=0.1)
     assert predicted_gbps > 10
+    cluster.run_seconds(2.5)  # The sibling inherits after 8 s.
+    assert cluster.compute_admitted_gbps() == pytest.approx(80)
 
 
 def test_router_that_cannot_store_a_plan_is_predicted_on_its_safe_plan():
