@@ -238,3 +238,10 @@ def test_failed_links_may_be_an_array(links):
     adapter.set_conditions(RATE_GBPS, np.array(links, int))
     expected_gbps = build_idle_measurements(config, links).capacity_gbps
     assert np.array_equal(adapter.get_measurements(config, 0.0).capacity_gbps, expected_gbps)
+
+
+def test_stray_packets_leave_no_cache_period_for_the_next_process():
+    meter = CachedCounterMeter(0.0)
+    for step in range(700):
+        meter.measure_rates(np.uint64([0, 1500 * (step // 200)]), step / 10)
+    assert meter.cache_period_s == 0

@@ -24,6 +24,7 @@ MAX_POLL_RATIO = 2.5  # a poll interval above this multiple of the median is a g
 # That median is of the polls with a change, since each refresh can delay its poll. The first polls
 # count in any case, so that early gaps do not set it.
 RECENT_POLL_COUNT, FIRST_POLL_COUNT = 15, 3
+MAX_STRAY_BYTES = 2**20  # a smaller step may be a few packets on an idle device, and no refresh
 RECENT_INTERVAL_COUNT = 5  # of each counter; one refresh outside the schedule shortens two
 
 
@@ -99,7 +100,8 @@ class CachedCounterMeter:
         if (has_interval := is_dated & ~follows_gap & np.isfinite(interval_s)).any():
             # A longer period must not return its last rate to a counter that is already idle.
             self._span_bytes[interval_s > self._get_idle_time()] = 0.0
-            self._record_intervals(has_interval, interval_s, poll_s, max_poll_s)
+            has_traffic = (byte_count - self._byte_count)[has_interval].max() > MAX_STRAY_BYTES
+            self._record_intervals(has_interval, interval_s, poll_s, max_poll_s, bool(has_traffic))
         is_resumed = is_dated & (follows_gap | (interval_s >= self._get_idle_time()))
         span_s = now_s - self._start_s
         is_measured = is_dated & (is_resumed | (span_s >= MIN_SPAN_POLLS * poll_s))
@@ -114,7 +116,12 @@ class CachedCounterMeter:
         self._byte_count, self._polled_at_s = byte_count.copy(), now_s
 
     def _record_intervals(
-        self, has_interval: BoolArray, interval_s: FloatArray, poll_s: float, max_poll_s: float
+        self,
+        has_interval: BoolArray,
+        interval_s: FloatArray,
+        poll_s: float,
+        max_poll_s: float,
+        has_traffic: bool,
     ) -> None:
         """``interval_s`` is the time since each counter's previous change."""
         new_s = interval_s[has_interval]
@@ -136,7 +143,10 @@ class CachedCounterMeter:
         is_current = interval_s <= new_s.max()
         self._period_s = float(high_s[is_current].min())
         self._is_live = bool(self._is_counter_live[is_current].any())
-        self.cache_period_s = 0.0 if self._is_live else min(self._period_s, MAX_REFRESH_INTERVAL_S)
+        if self._is_live:
+            self.cache_period_s = 0.0
+        elif has_traffic:
+            self.cache_period_s = min(self._period_s, MAX_REFRESH_INTERVAL_S)
 
     def _get_idle_time(self) -> FloatArray:
         period_s = np.maximum(self._own_period_s, max(self._period_s, self._declared_period_s))
