@@ -740,3 +740,5 @@
 - [Beside two adjacent failed routers, no standby replaced a leader that missed a router](dead-site-prevents-takeover.md)
 - [A router that could not write kept a failed router's allowance from the others](unwritable-router-blocks-failover.md)
 - [An heir's slow device missed a cut, and shared an arc with its sibling after the heal](slow-heir-misses-cut.md)
+- [A full disk before a restart counted as an outage](full-disk-before-restart-counts-as-outage.md)
+- [`verify` ended a rogue period inside the next rollout](rogue-period-ends-inside-rollout.md)

@@ -112,6 +112,23 @@ def test_only_a_rogue_slice_counts_after_the_policer(
     assert report.healthy_policer_drop_gbps == approx(0 if is_rogue else 50)
 
 
+@pytest.mark.parametrize(("shrunk_at_s", "expected_status"), [(30.1, "held"), (50, "violated")])
+def test_a_slice_is_rogue_until_all_of_its_routers_have_shrunk(
+    tmp_path, shrunk_at_s, expected_status
+):
+    """s1 accepts a rogue plan, whose successor still needs what s2 gives up a moment later."""
+    run = RecordedRun(tmp_path, [[1, 1]])
+    run.log_fault(FaultKind.CONTROLLER_ROGUE, 1, 5, 20)
+    for time_s, rate_gbps in (1, 20), (10, 60), (30, 40):
+        run.install_plan(1, time_s, rate_gbps)
+    for version, (time_s, rate_gbps) in enumerate([(1, 30), (shrunk_at_s, 10)], 1):
+        run.versions[2] = version
+        run.log_controller(1, events.PlanSent(time_s - 0.01, 2, 1, version, ""))
+        run.change_table(2, time_s, build_table(rate_gbps, (2, 3)), ForwardingKind.PLAN)
+    run.events["controller-1"].sort(key=lambda event: event.time_s)
+    assert run.compute_report().promises["overload"].status == expected_status
+
+
 def test_rate_limits_above_the_share_violate_even_without_traffic(tmp_path):
     run = RecordedRun(tmp_path, [[1, 1]])
     run.install_plan(0, 10, 60)

@@ -205,3 +205,28 @@ def test_the_worst_cycle_is_also_compared_with_the_optimum(tmp_path, capsys):
     run_command("report", run.write_directory().root)
     output = " ".join(capsys.readouterr().out.split())
     assert "worst cycle 62.50% of central, 62.50% of the optimum" in output
+
+
+@pytest.mark.parametrize(
+    ("neighbour_events", "expected_start_s"),
+    [
+        ([], 77),
+        ([events.LinkStatusChanged(60, 0, False), events.LinkStatusChanged(60, 4, False)], 57),
+        ([events.LinkStatusChanged(5, 0, False), events.LinkStatusChanged(5, 4, False)], 10),
+        ([events.TimerDelayed(79, due_at_s=20)], 10),
+        ([events.RouterStarted(79, True, 0, "")], 10),
+    ],
+)
+def test_a_router_without_records_ran_while_its_neighbours_kept_its_links(
+    tmp_path, neighbour_events, expected_start_s
+):
+    run = RecordedRun(tmp_path, [[20, 20]], is_simulated=False)
+    run.log_router(0, events.Heartbeat(10))
+    run.log_router(0, events.RouterStarted(80, True, 0, ""))
+    for site in 2, 3:
+        run.events[f"router-{site}"] += neighbour_events
+    log_final_heartbeats(run)
+    report = run.compute_report(has_baselines=False)
+    [fault] = [each for each in report.faults if each.target == "s0"]
+    assert (fault.start_cycle, fault.end_cycle) == approx((expected_start_s / 100, 0.8))
+    assert any("s0" in each.sites and each.offset_s <= 10 for each in report.unknown_intervals)

@@ -52,6 +52,7 @@ FIRST_SECOND_S = 1.0  # node clock
 SEARCH_INTERVAL_S = 0.2
 # A controller that misses less of a cycle counts as up, as when it restarts at the cycle's start.
 DOWN_CYCLE_FRACTION = 0.1
+MAX_ROLLOUT_STEP_S = 5.0  # between two routers' installations of the plans of one phase
 
 
 @dataclass(frozen=True, eq=False)
@@ -383,18 +384,25 @@ def _list_idle_periods(history: History, router: int) -> list[LogGap]:
 
 
 def _extend_rogue(fault: FaultInterval, history: History) -> FaultInterval:
-    """A slice is rogue until the last plan that its rogue controller sent is out of force."""
+    """A slice is rogue until the last plan that its rogue controller sent is out of force.
+
+    The plan that replaces it may fit only once the other routers have theirs of the same rollout.
+    """
+    sent_plans = history.logs.get_controller_log(fault.target).select_events(PlanSent)
     rogue_plans = {
-        (event.headend, event.version)
-        for event in history.logs.get_controller_log(fault.target).select_events(PlanSent)
-        if fault.start_s <= event.time_s <= fault.end_s
+        (e.headend, e.version) for e in sent_plans if fault.start_s <= e.time_s <= fault.end_s
     }
-    end_s = fault.end_s
+    later_plans = {(e.headend, e.version) for e in sent_plans if e.time_s > fault.end_s}
+    end_s, first_plans_s = fault.end_s, []
     for router in history.network.find_slice_routers(fault.target):
-        replaced_at_s = math.inf
-        for state in reversed(history.states[router]):
+        states, replaced_at_s = history.states[router], math.inf
+        times_s = (state.time_s for state in states if (router, state.version) in later_plans)
+        first_plans_s.append(min(times_s, default=math.inf))
+        for state in reversed(states):
             if state.is_leased and (router, state.version) in rogue_plans:
                 end_s = max(end_s, replaced_at_s)
                 break
             replaced_at_s = state.time_s
+    if end_s > fault.end_s:
+        end_s = max([end_s, *(each for each in first_plans_s if each < end_s + MAX_ROLLOUT_STEP_S)])
     return dataclasses.replace(fault, end_s=end_s)

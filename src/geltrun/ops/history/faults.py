@@ -45,6 +45,7 @@ from geltrun.ops.history.interruptions import (
 from geltrun.ops.history.node_logs import DrainUse, ForwardingState, NodeLog, NodeLogs
 from geltrun.ops.history.signal_losses import SignalLosses, list_all_signal_losses, list_neighbours
 from geltrun.ops.history.supervisor_clocks import correct_supervisor_times
+from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunManifest
 
 ROUTER_FAULTS = ROUTER_CRASHES | {FaultKind.ROUTER_PAUSE}  # the router forwards nothing
@@ -104,6 +105,7 @@ def find_faults(
         faults.append(_correct_end(fault, logs, manifest))
     timeouts = _group_timeouts(logs)
     faults = _merge_failed_starts(_correct_pause_start(f, logs, timeouts, faults) for f in faults)
+    interruptions = [_add_witnesses(e, network.topology, logs, faults) for e in interruptions]
     faults += list(_infer_router_outages(interruptions, faults, settings.epoch_s))
     faults[:0] = [
         applied
@@ -355,6 +357,42 @@ def find_outage(
         and fault.kind in ROUTER_FAULTS
     )
     return min(outages, key=lambda fault: fault.start_s, default=None)
+
+
+def _add_witnesses(
+    interruption: Interruption,
+    topology: Topology,
+    logs: NodeLogs,
+    known_faults: Sequence[FaultInterval],
+) -> Interruption:
+    """A full disk ends a log long before a restart, which may be too quick for any timeout.
+
+    The router then ran for as long as a neighbour that could notice its stop kept their link.
+    """
+    router, since_s, until_s = (
+        interruption.site,
+        interruption.last_alive_s,
+        interruption.restart.time_s,
+    )
+    min_alive_s = since_s + 2 * HEARTBEAT_INTERVAL_S
+    if interruption.timeouts or interruption.has_exit_record:
+        return interruption
+    if not -math.inf < min_alive_s < until_s < math.inf:
+        return interruption
+    lost_at_s = []
+    for link, neighbour in list_neighbours(topology, router):
+        log = logs.get_router_log(neighbour)
+        delays = (LogGap(e.time_s, e.due_at_s) for e in log.select_events(TimerDelayed))
+        gaps = [*log.select_events(LogGap), *list_outages(known_faults, neighbour)]
+        gaps += [e for e in delays if e.time_s - e.since_s > MIN_UNOBSERVED_PAUSE_S]
+        has_run = any(a.time_s < since_s and until_s <= b.time_s for a, b in log.list_processes())
+        changes = [e for e in log.select_events(LinkStatusChanged) if e.link == link]
+        was_up = [True, *(e.is_up for e in changes if e.time_s <= since_s)][-1]
+        was_up &= link not in topology.retired_links
+        if has_run and was_up and not merge_gaps(gaps, since_s, until_s):
+            lost_at_s.append(min([until_s, *(e.time_s for e in changes if e.time_s > since_s)]))
+    alive_s = max(lost_at_s, default=since_s) - MIN_UNOBSERVED_PAUSE_S
+    return interruption._replace(witnessed_at_s=alive_s) if alive_s > min_alive_s else interruption
 
 
 def _infer_router_outages(

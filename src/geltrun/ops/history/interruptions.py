@@ -33,12 +33,13 @@ class Interruption(NamedTuple):
     has_exit_record: bool = False  # so none was lost
     # Before ``restart``: the last acknowledgment in a controller's log of a plan that this lacks.
     acknowledged_at_s: float = -math.inf
+    witnessed_at_s: float = -math.inf  # a neighbour would have noticed an earlier stop
 
     @property
     def last_alive_s(self) -> float:
         """The median tolerates a neighbour with a wrong clock."""
         heard_at_s = statistics.median_low([t.heard_at_s for t in self.timeouts] or [-math.inf])
-        return max(heard_at_s, self.last_record_s, self.acknowledged_at_s)
+        return max(heard_at_s, self.last_record_s, self.acknowledged_at_s, self.witnessed_at_s)
 
     @property
     def is_late_start(self) -> bool:
