@@ -326,8 +326,9 @@ class ControlState:
         plan, bundles = forwarding.get_leased_plan(), synchronizer.bundles.items()
         topology, paths = self._database.topology, self.policies.paths
         avoided_routers = forwarding.get_avoided_routers()
+        is_idle = plan is not None and plan.routing.policies.is_idle and self.policies.is_idle
         used_routers, local_routers = self._drains.list_used_routers(
-            topology, config.router, paths, avoided_routers
+            topology, config.router, paths, is_idle, avoided_routers
         )
         state = OperationalState(
             selection=self._intent.loaded,

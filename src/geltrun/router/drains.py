@@ -68,10 +68,17 @@ class DrainFilter:
         topology: Topology,
         headend: int,
         paths: PathSet,
+        is_idle: bool,
         avoided_routers: frozenset[int] = frozenset(),
     ) -> tuple[frozenset[int], frozenset[int]]:
-        """Return ``OperationalState.transit_sites`` and ``local_routers`` for ``paths``."""
+        """Return ``OperationalState.transit_sites`` and ``local_routers`` for ``paths``.
+
+        If its plan and its policies are idle, the headend attracts no traffic. The paths that end
+        at a drained router as a last resort then do not count, since no later plan may lack them.
+        """
         constraints = NO_CONSTRAINTS.replace_drains(self._database.intent)
+        if is_idle and topology.has_routers:
+            paths = paths.select_paths(~constraints.find_drained_ends(topology, paths))
         routers = constraints.list_used_routers(topology, headend, paths, avoided_routers)
         tails = topology.arc_tail[paths.arc]
         tails = tails[topology.router_site[tails] != topology.router_site[headend]]
@@ -82,8 +89,10 @@ class DrainFilter:
     ) -> OperationalState:
         """Return ``state`` without the drains that ``plan``, for ``topology``, would undo."""
         used_links = {link for link in state.avoided_links if link < topology.link_count}
-        paths = plan.routing.policies.paths
-        used_routers, local_routers = self.list_used_routers(topology, plan.headend, paths)
+        policies = plan.routing.policies
+        used_routers, local_routers = self.list_used_routers(
+            topology, plan.headend, policies.paths, policies.is_idle
+        )
         crossed_routers = (state.transit_sites - state.local_routers) | (
             used_routers - local_routers
         )

@@ -91,3 +91,16 @@ def test_the_drain_of_a_site_completes_while_its_drained_router_is_the_last_reso
         wait_for_drain(cluster, IntentKind.SITE_DRAIN, [1, 2])
     with expect_failure("has not rerouted"):
         wait_for_drain(cluster, IntentKind.ROUTER_DRAIN, [1])
+
+
+@pytest.mark.parametrize("is_site_drained", [False, True])
+def test_the_idle_plan_of_a_drained_router_does_not_delay_its_neighbours_drain(is_site_drained):
+    """With its site drained, router 0 cannot cross its sibling, and reaches only router 2."""
+    links = [("a1", "a2", 400), ("b1", "b2", 400), ("a1", "b1", 400), ("a2", "b2", 400)]
+    cluster = SimulatedSites(build_scenario(links, {("a", "b"): 40, ("b", "a"): 40}))
+    for router in 0, 1:
+        cluster.write_flag(IntentKind.SITE_DRAIN, router, is_site_drained)
+    for router in 0, 2:
+        cluster.write_flag(IntentKind.ROUTER_DRAIN, router)
+    assert cluster.compute_admitted_gbps() == pytest.approx(80)
+    wait_for_drain(cluster, IntentKind.ROUTER_DRAIN, [2])
