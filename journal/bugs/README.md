@@ -20,6 +20,7 @@
 - [A device with expired policies was shown as admitting traffic](expired-device-is-shown-as-admitting.md)
 - [Each change of link state deferred the end of the floor](floor-deadline-slides.md)
 - [A frozen slice lends too little](frozen-slice-lends-too-little.md)
+- [On a full XFS, a router took no plans despite its reserved space](full-xfs-stops-plans.md)
 - [A hung switch attracted traffic for 7.6 s](hung-switch-attracts-transit.md)
 - [A device that was behind exported no policer drops](lagging-device-hides-policer-metric.md)
 - [A short read failure misdated cached counters for a minute](read-gap-inflates-cached-rate.md)

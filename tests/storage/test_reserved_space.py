@@ -1,12 +1,16 @@
 """A store on a real file system that another file keeps full."""
 
+import errno
 import shutil
 import subprocess
 import sys
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
+from geltrun.model.write_marker import WriteMarker
+from geltrun.storage import reserved_space
 from geltrun.storage.store import SqliteStore
 
 MOUNT_COMMAND = 'mount -t tmpfs -o size=8m tmpfs "$0" && exec "$@"'
@@ -57,3 +61,23 @@ def test_a_reused_log_restores_no_earlier_record_after_a_crash(tmp_path, write_c
             shutil.copytree(path.parent, tmp_path / f"crash-{count}")
     with closing(SqliteStore(tmp_path / f"crash-{write_count}/store")) as store:
         assert store.load() == record
+
+
+def test_a_store_saves_on_a_file_system_that_needs_free_blocks_for_a_new_file(
+    tmp_path, monkeypatch
+):
+    """The case tools/full-xfs-stops-plans shows the same on XFS itself."""
+
+    def create_file(path, **options):
+        if not reserve_path.exists() or reserve_path.stat().st_size:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        touch(path, **options)
+
+    reserve_path, touch = tmp_path / "store-reserve", Path.touch
+    monkeypatch.setattr(reserved_space, "_is_on_xfs", lambda _: True, raising=False)
+    with closing(SqliteStore(tmp_path / "store")) as store:
+        monkeypatch.setattr(Path, "touch", create_file)
+        for index in range(4):
+            store.save(bytes([index]))
+    with closing(SqliteStore(tmp_path / "store")) as store:
+        assert (store.load(), store.marker) == (b"\3", WriteMarker.CURRENT_BOOT)

@@ -13,6 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from geltrun.storage.files import sync_path
+from geltrun.storage.reserved_space import create_empty_file
 
 # From statx(2), which the standard library lacks before Python 3.15.
 _AT_FDCWD = -100
@@ -34,6 +35,7 @@ def find_birth_time(path: Path) -> int:
 class MarkerFile:
     def __init__(self, store_path: Path, write_count: int) -> None:
         self._path = Path(f"{store_path}-marker-{write_count % 2}")
+        self._reserve_path = Path(f"{store_path}-reserve")
 
     def exists(self) -> bool:
         return self._path.exists()
@@ -62,6 +64,6 @@ class MarkerFile:
 
     def recreate_file(self) -> None:
         self.delete_file()
-        self._path.touch(exist_ok=False)
+        create_empty_file(self._path, self._reserve_path)
         sync_path(self._path)
         sync_path(self._path.parent)

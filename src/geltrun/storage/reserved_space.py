@@ -5,6 +5,7 @@ A copy-on-write file system needs new blocks for each write, so there this has n
 """
 
 import ctypes
+import errno
 import os
 import shutil
 import sqlite3
@@ -14,9 +15,13 @@ from pathlib import Path
 MIN_RESERVED_BYTES = 128 * 2**10
 # Each file has room for this many times the record, and for twice that after it has been enlarged.
 GROWTH_FACTOR = 2
+# XFS creates no file, even an empty one, without free blocks for the worst case of its B-trees.
+CREATION_BYTES = 2 * 2**20
 
 _WAL_HEADER_BYTES = 32
 _FALLOC_FL_KEEP_SIZE = 1
+_XFS_SUPER_MAGIC = 0x58465342
+_statfs = ctypes.CDLL(None).statfs
 _fallocate = ctypes.CDLL(None).fallocate
 _fallocate.argtypes = ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64
 
@@ -36,6 +41,26 @@ def reserve_space(connection: sqlite3.Connection, wal_path: Path, record_size: i
             connection.execute("CREATE TABLE padding AS SELECT zeroblob(?)", (2 * needed_size,))
             connection.execute("DROP TABLE padding")
         restart_log(connection)
+
+
+def create_empty_file(path: Path, reserve_path: Path) -> None:
+    """On XFS, ``reserve_path`` holds the blocks that this needs, and releases them meanwhile."""
+    try:
+        path.touch(exist_ok=False)
+    except OSError as error:
+        if error.errno != errno.ENOSPC or not reserve_path.exists():
+            raise
+        os.truncate(reserve_path, 0)
+        path.touch(exist_ok=False)
+    finally:
+        if _is_on_xfs(path.parent):
+            with suppress(OSError), reserve_path.open("ab") as file:
+                _fallocate(file.fileno(), 0, 0, CREATION_BYTES)
+
+
+def _is_on_xfs(directory: Path) -> bool:
+    fields = (ctypes.c_long * 32)()  # struct statfs, which begins with f_type
+    return _statfs(bytes(directory), fields) == 0 and bool(fields[0] == _XFS_SUPER_MAGIC)
 
 
 def restart_log(connection: sqlite3.Connection) -> None:

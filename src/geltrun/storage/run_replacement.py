@@ -31,7 +31,7 @@ RESULT_PATTERN = re.compile(
     | trace/cycle-\d+\.npz
     | migration/({_NODE}\.json|[0-9a-f]{{16}}/(manifest\.json|[\w-]+\.msgpack\.zst))
     | nodes/{_NODE}/(
-        store\.sqlite(\.corrupt-\d+)?(-(wal|shm|journal|count|lineage|marker-\d))?
+        store\.sqlite(\.corrupt-\d+)?(-(wal(-spare)?|shm|journal|count|lineage|marker-\d|reserve))?
         | node\.log(\.\d)? | (node|supervisor)\.lock | reads
         | \.?(wall-clock-offset|synced-log-size)\.json(\.tmp)?
     )""",
