@@ -28,10 +28,11 @@ A wrong guess on the way: we took seed 199 for a path without a fitted flow, and
 
 ## Results
 
-| Seeds 0 to 499 | 0.6.0 | Before | The search |
-| --- | --- | --- | --- |
-| Sequences with a violation | 72 | 26 | 8 |
-| Harmless refusals | 26 | 49 | 30 |
+| Sequences with a violation; harmless refusals | 0.6.0 | Before | The first search | Final |
+| --- | --- | --- | --- | --- |
+| Seeds 0 to 499, on which we worked | 72; 26 | 26; 49 | 8; 30 | 6; 30 |
+
+The harmless refusals are still four more than in 0.6.0.
 
 `python -m benchmarks.device_limits peak --seed 8124`, of the optimum, one run each, before the weights:
 

@@ -743,3 +743,4 @@
 - [An heir's slow device missed a cut, and shared an arc with its sibling after the heal](slow-heir-misses-cut.md)
 - [A full disk before a restart counted as an outage](full-disk-before-restart-counts-as-outage.md)
 - [`verify` ended a rogue period inside the next rollout](rogue-period-ends-inside-rollout.md)
+- [The idle plan of a drained router kept its neighbour's drain from completing](idle-drained-router-blocks-drain.md)
