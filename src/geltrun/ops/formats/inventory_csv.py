@@ -1,6 +1,7 @@
 """The inventory file that an operator writes: one row per node."""
 
 import ipaddress
+import posixpath
 import re
 from pathlib import Path, PurePosixPath
 
@@ -9,6 +10,9 @@ from geltrun.model.limits import MAX_PORT
 from geltrun.model.node import NodeId, Role, strip_instance
 from geltrun.node.inventory import Inventory, InventoryEntry
 from geltrun.ops.formats.table import Row, read_table
+
+# Of the cluster directory, whose contents commands copy, replace or read whole.
+RESERVED_DIRECTORY_NAMES = "deployment", "migration", "logs"
 
 
 def read_inventory_csv(path: Path, nodes: list[NodeId], needs_replayers: bool = True) -> Inventory:
@@ -29,9 +33,16 @@ def read_inventory_csv(path: Path, nodes: list[NodeId], needs_replayers: bool = 
         if not row.get_text("data_directory") or "\0" in row.get_text("data_directory"):
             raise row.build_error("data_directory", "a path")
         data_directory = str(PurePosixPath(row.get_text("data_directory")))
+        normalized_directory = posixpath.normpath(data_directory)
+        if (first_name := normalized_directory.partition("/")[0]) in RESERVED_DIRECTORY_NAMES:
+            raise row.build_error("data_directory", f"a path outside the cluster's {first_name}/")
         entry = InventoryEntry(_parse_host(row), port, data_directory, metrics_port)
-        for column in ("port", "metrics_port", "data_directory"):
-            value = getattr(entry, column)
+        values = {
+            "port": port,
+            "metrics_port": metrics_port,
+            "data_directory": normalized_directory,
+        }
+        for column, value in values.items():
             owner = owners.setdefault((entry.host, value), (name, column))
             if value is not None and owner != (name, column):
                 expected = f"a value that {owner[0]} does not use on {entry.host}"
@@ -50,6 +61,8 @@ def read_inventory_csv(path: Path, nodes: list[NodeId], needs_replayers: bool = 
 
 def _parse_host(row: Row) -> str:
     host = row.get_text("host").lower()
+    if re.fullmatch(r"0\.0\.0\.0|[0:]*:[0:]*", host):
+        raise row.build_error("host", "an address at which other machines reach the node")
     # getaddrinfo reads such a name as an IPv4 address, with octal, hexadecimal or missing parts.
     if re.fullmatch(r"([\w-]+\.)*(0x[0-9a-f]*|[0-9]+)\.?", host):
         try:

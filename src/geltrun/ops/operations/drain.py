@@ -319,7 +319,7 @@ def wait_until_drained(
         )
 
     routers = _find_forwarding_routers(states, networks).union(states)
-    failure = "a controller that is down or frozen has not rerouted"
+    failure = "a controller that is down or frozen, or that has no other path, has not rerouted"
     while True:
         states = yield from wait_for_routers(routers, has_rerouted, failure, records, find_missing)
         # The wait for one router can be long, and the other routers' replies precede it.
