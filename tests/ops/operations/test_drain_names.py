@@ -10,7 +10,9 @@ from unittest.mock import AsyncMock, patch
 import numpy as np
 import pytest
 
+from geltrun.model.errors import InputError
 from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, Version, compute_name_key
+from geltrun.model.migration import LoadedDeployments
 from geltrun.model.topology import Routers
 from geltrun.ops.operations import circuits, drain, intent_commands
 from geltrun.ops.operations.commands import collect_intent, supersede_records
@@ -117,6 +119,7 @@ def test_commit_does_not_reverse_an_undrain_of_a_circuit_since_the_prepare(clust
     cluster.add_circuit("X-1", "east")
     cluster.undrain(links=["X-1"])
     target, cluster.topology = cluster.topology, RING
+    cluster.update_states(range(5), selection=LoadedDeployments("old", "new", is_prepared=True))
     cluster.migrate(target)
     assert cluster.list_drained_links() == {"0", "1"}
 
@@ -264,4 +267,43 @@ def test_hold_that_an_undrain_of_version_0_6_0_has_left_keeps_no_link(cluster, j
         cluster.migrate(replace(RING, risk_groups={"east": (0, 1), "north": (0, 1, 2)}))
         assert cluster.list_drained_links() == {"0", "1", "2"}
     assert cluster.undrain(groups=["north"]) == ["Undrained."]
+    assert not cluster.list_drained_links()
+
+
+def test_circuit_that_rejoins_a_drained_group_is_drained_again(cluster):
+    cluster.drain(groups=["east"])
+    cluster.migrate(replace(RING, risk_groups={"east": (0,)}))
+    cluster.undrain(links=[1])
+    assert cluster.list_drained_links() == {"0"}
+    cluster.migrate(RING)
+    assert cluster.list_drained_links() == {"0", "1"}
+    cluster.undrain(groups=["east"])
+    assert not cluster.list_drained_links()
+
+
+@pytest.mark.parametrize("other_drain", ["", "own", "earlier group", "later group"])
+def test_undrain_of_a_group_ends_its_drain_of_a_circuit_that_is_removed(cluster, other_drain):
+    cluster.drain(groups=["east", *["north"] * (other_drain == "earlier group")])
+    cluster.add_circuit("X-1", "east", "north")
+    if other_drain == "own":
+        cluster.drain(links=["X-1"])
+    target = cluster.topology
+    cluster.migrate(RING)
+    cluster.undrain(groups=["east"])
+    if other_drain == "later group":
+        cluster.drain(groups=["north"])
+    ended_links = drain.find_inherited_drains(cluster.states, RING, target).drained_links
+    assert (5 in ended_links) == (not other_drain)
+    cluster.migrate(target)
+    assert ("X-1" in cluster.list_drained_links()) == bool(other_drain)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="only the loaded topologies have names")
+def test_drain_of_a_removed_circuit_can_be_ended(cluster):
+    cluster.add_circuit("X-1")
+    cluster.drain(links=["X-1"])
+    target = cluster.topology
+    cluster.migrate(RING)
+    cluster.undrain(links=["X-1"])
+    cluster.migrate(target)
     assert not cluster.list_drained_links()

@@ -218,7 +218,9 @@ def _reassign_drains(
     records = _move_drains(latest, source, target, version)
     records |= _extend_site_drains(latest | records, source, target, version)
     names = DrainNames([source], latest | records)
-    records |= {each.key: each for each in names.build_migration_records(target, version)}
+    selections = *collect_intent(states).selections, *(each.selection for each in states.values())
+    is_open = any(each.other_id for each in selections)
+    records |= {each.key: each for each in names.build_migration_records(target, version, is_open)}
     return list(records.values())
 
 

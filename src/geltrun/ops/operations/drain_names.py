@@ -114,29 +114,48 @@ class DrainNames:
             for link, step in sorted(steps.items())
         ] + [IntentRecord(key, version) for key in sorted(keys)]
 
-    def build_migration_records(self, target: Topology, version: Version) -> list[IntentRecord]:
+    def build_migration_records(
+        self, target: Topology, version: Version, is_open: bool
+    ) -> list[IntentRecord]:
         """Return the records that drain the links which join a drained group in ``target``.
 
         They also keep each drained link's holders across a change of its groups or of its name.
+        Once the migration ``is_open``, a link that has been undrained does not join again.
         """
         merged = DrainNames([*self._topologies, target], self._records)
         joined_holds = {
             (group, link)
             for group in merged.drained_groups
             for link in set(target.group_links.get(group, ())) - self._members[group]
-            if merged._is_unrecorded_member(group, link)
+            if not is_open or merged._is_unrecorded_member(group, link)
         }
         holds = {(e, link) for link in self.drained_links for e in self.find_holders(link)}
         records = merged._build_holds(holds | joined_holds, version)
         records = [each for each in records if not self._is_set(each.key)]
+        joined_links = {link for _, link in joined_holds}
+        for link in sorted(merged.drained_links - self.drained_links):
+            keys = merged._find_undrained_holds(link)
+            if keys and keys >= merged._find_set_holds(link) and link not in joined_links:
+                keys.add(IntentKey(IntentKind.LINK_DRAIN, link))
+            records += [IntentRecord(key, version._replace(step=0)) for key in sorted(keys)]
         return [*records, *merged._clear_stale_holds(joined_holds)] + [
             IntentRecord(
                 IntentKey(IntentKind.LINK_DRAIN, link),
                 version._replace(step=compute_link_checksum(target, link)),
                 is_set=True,
             )
-            for link in sorted({link for _, link in joined_holds} - merged.drained_links)
+            for link in sorted(joined_links - merged.drained_links)
         ]
+
+    def _find_undrained_holds(self, link: int) -> set[IntentKey]:
+        """Return the set holds that a group's ``undrain`` has missed, as ``link`` was removed."""
+        return {
+            key
+            for group in self._members.keys() - self.drained_groups
+            if (undrain := self._records.get(_compute_group_key(group)))
+            for key in self._list_holds(group, link)
+            if self._is_set(key) and self._records[key].version < undrain.version
+        }
 
     def _find_unwritten_holds(self, links: Collection[int]) -> set[tuple[str, int]]:
         return {
