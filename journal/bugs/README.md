@@ -744,3 +744,6 @@
 - [A full disk before a restart counted as an outage](full-disk-before-restart-counts-as-outage.md)
 - [`verify` ended a rogue period inside the next rollout](rogue-period-ends-inside-rollout.md)
 - [The idle plan of a drained router kept its neighbour's drain from completing](idle-drained-router-blocks-drain.md)
+- [A circuit that rejoined a drained group carried traffic](rejoined-circuit-ignores-group-drain.md)
+- [A removed circuit kept the drain of a group that was undrained](undrain-group-misses-removed-circuit.md)
+- [`configure` accepted inventory rows that cannot work](inventory-accepts-unusable-rows.md)
