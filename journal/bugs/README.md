@@ -747,3 +747,5 @@
 - [A circuit that rejoined a drained group carried traffic](rejoined-circuit-ignores-group-drain.md)
 - [A removed circuit kept the drain of a group that was undrained](undrain-group-misses-removed-circuit.md)
 - [`configure` accepted inventory rows that cannot work](inventory-accepts-unusable-rows.md)
+- [A site that was only prepared was shown as out of service](prepared-site-is-out-of-service.md)
+- [The Python API raised other errors than `InputError`](api-leaks-other-errors.md)

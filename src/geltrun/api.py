@@ -155,7 +155,7 @@ def build_demands(
         series = TrafficSeries(
             source, target, np.fromiter(rate_gbps.values(), float)[None], 0.0, 1.0
         )
-    except (TypeError, ValueError) as error:
+    except (OverflowError, TypeError, ValueError) as error:
         raise InputError(f"rate_gbps has a value that is not a number: {error}") from error
     if any(key[2:] for key in rate_gbps):
         names = [(*key, "default")[2] for key in rate_gbps]

@@ -8,6 +8,7 @@ import inspect
 import numbers
 import os
 import reprlib
+import sys
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import replace
 from functools import cache, wraps
@@ -99,6 +100,10 @@ def _get_types(subject: Callable[..., object]) -> dict[str, Any]:
 
 
 def _convert_value(name: str, value: Any, annotation: Any) -> Any:
+    if isinstance(value, np.ndarray) and not value.ndim:
+        value = value.item()
+    if isinstance(value, int) and abs(value) > sys.float_info.max:
+        raise InputError(f"{name} has {value.bit_length()} bits; expected a finite number")
     choices = get_args(annotation) if isinstance(annotation, UnionType) else (annotation,)
     for choice in choices:
         kind = get_origin(choice) or choice
@@ -107,6 +112,10 @@ def _convert_value(name: str, value: Any, annotation: Any) -> Any:
             accepted_types = (str,) if issubclass(kind, str) else _ACCEPTED_TYPES.get(kind, (kind,))
             if isinstance(value, accepted_types) and not is_flag:
                 value = Path(value) if kind is Path else value
+                if isinstance(value, Path) and "\0" in str(value):
+                    raise InputError(
+                        f"{name} is {reprlib.repr(str(value))}; expected a path without NUL"
+                    )
                 return _convert_fields(value) if kind in _CALLER_BUILT_TYPES else value
         elif value is not None:
             is_one_item = isinstance(value, str | bytes) or not isinstance(value, Iterable)

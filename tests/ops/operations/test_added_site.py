@@ -145,6 +145,8 @@ def check_site_is_added(cluster, capsys):
     assert run_step("prepare", "new", "--inventory", "mistyped.csv") == 0
     check_frozen_slice_does_not_block_going_back(cluster)
     assert run_step("prepare", "new", "--inventory", "new.csv") == 0
+    capsys.readouterr()
+    assert not read_view(capsys, "status", "cluster").get("sites_out_of_service")
     cluster.start_node(ADDED_ROUTER)
     assert cluster.processes[ADDED_ROUTER].wait(60) == 3
     assert "start it after" in (cluster.root / f"{ADDED_ROUTER}.log").read_text()

@@ -88,6 +88,10 @@ def test_an_argument_of_another_type_is_refused_by_name(function, options):
         (lambda: api.import_traffic("traffic.csv", RING, interval_s=0), "interval_s"),
         (lambda: api.TopologyOptions(default_latency_ms=-1), "default_latency_ms"),
         (lambda: api.read_deployment(None), "directory"),
+        (lambda: api.read_deployment("a\0b"), "directory"),
+        (lambda: api.plan_traffic(RING, DEMANDS, max_utilization=10**400), "max_utilization"),
+        (lambda: api.plan_traffic(RING, DEMANDS, down_links=np.array(0.5)), "down_links"),
+        (lambda: api.build_demands(RING, {("s0", "s1"): 10**400}), "rate_gbps"),
     ],
 )
 def test_the_other_functions_check_their_arguments_too(call, name):

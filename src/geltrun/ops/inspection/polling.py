@@ -19,6 +19,7 @@ from geltrun.model.arrays import resize_with_zeros
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
 from geltrun.model.intent import Intent, IntentKind, IntentRecord
+from geltrun.model.limits import MAX_SITE_COUNT
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import NONCE_BITS, ControllerState, RouterState
 from geltrun.model.node import NodeId, Role
@@ -27,7 +28,13 @@ from geltrun.model.topology import Topology
 from geltrun.node.frames.channel import NodeChannel
 from geltrun.node.frames.sockets import raise_descriptor_limit
 from geltrun.node.transport import OBSERVER, Connector
-from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot, omit_self_demand
+from geltrun.ops.inspection.snapshot import (
+    NOT_DEPLOYED,
+    Cluster,
+    RouterSnapshot,
+    Snapshot,
+    omit_self_demand,
+)
 from geltrun.protocols.rpc.clients import RouterClient, fetch_controller_state
 from geltrun.protocols.rpc.deployment_files import download_deployment, fetch_file
 from geltrun.storage.deployment import MANIFEST_NAME, list_node_files, read_deployment
@@ -139,6 +146,10 @@ class Poller:
         for site in range(cluster.network.topology.router_count) if self._listed_nodes else ():
             if (node := NodeId(Role.ROUTER, site)) not in (self._listed_nodes or ()):
                 node_errors[node] = "this directory's inventory.json lacks its address"
+        deployed_count = self._count_deployed_routers(states.values())
+        for node in node_errors:
+            if node.role is Role.ROUTER and node.index >= deployed_count:
+                node_errors[node] = NOT_DEPLOYED
         for node, state in list(states.items()):
             if state.status.site != node.index or not _fits_network(state, cluster.network):
                 status = states.pop(node).status
@@ -159,6 +170,18 @@ class Poller:
             frozen_slices=snapshot.frozen_slices | flagged_slices,
             software_versions=versions,
             controllers=controllers,
+        )
+
+    def _count_deployed_routers(self, states: Collection[RouterState]) -> int:
+        """Prepared routers already have the links to an added one, which may not start yet."""
+        clusters = [
+            *map(self._read_cluster, self._catalog.list_directories()),
+            *self._fetched_clusters,
+        ]
+        counts = {each.deployment_id: each.network.topology.router_count for each in clusters}
+        return max(
+            (counts.get(e.status.deployment_id, MAX_SITE_COUNT) for e in states),
+            default=MAX_SITE_COUNT,
         )
 
     async def _choose_cluster(self, states: Collection[RouterState]) -> Cluster:

@@ -38,6 +38,7 @@ from geltrun.ops.history.stale_traffic import StaleTraffic, list_stale_traffic
 from geltrun.ops.inspection.offered_traffic import OfferedTraffic
 from geltrun.ops.inspection.snapshot import (
     NO_RECORDS,
+    NOT_DEPLOYED,
     Cluster,
     RouterSnapshot,
     Snapshot,
@@ -46,7 +47,6 @@ from geltrun.ops.inspection.snapshot import (
 from geltrun.ops.inspection.times import Calendar
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 
-NOT_DEPLOYED = "not deployed"
 _SAMPLED_TYPES = (
     events.ForwardingChanged,
     events.SharesChanged,

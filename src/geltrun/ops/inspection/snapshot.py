@@ -24,6 +24,7 @@ from geltrun.storage.deployment import read_manifest, read_network, read_router_
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory, RunManifest
 
 NO_RECORDS = "log_gap"  # the error of a node whose log lacks that time
+NOT_DEPLOYED = "not deployed"  # that of a router which no deployment in force has
 
 
 @dataclass(frozen=True, eq=False)
@@ -169,6 +170,12 @@ class Snapshot:
         """Those whose logs lack this instant."""
         errors = self.node_errors.items()
         return {node.index for node, e in errors if node.role is Role.ROUTER and e == NO_RECORDS}
+
+    @property
+    def is_deployed(self) -> BoolArray:
+        """[router], false for one that a migration has only prepared."""
+        nodes = (NodeId(Role.ROUTER, router) for router in range(self.topology.router_count))
+        return np.array([self.node_errors.get(node) != NOT_DEPLOYED for node in nodes])
 
     @cached_property
     def unreachable_gbps(self) -> dict[int, float]:

@@ -132,6 +132,7 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
     is_in_transit = topology.find_sites_with(~np.isin(np.arange(len(names)), drained_routers))
     # A site without circuits to other sites has nothing to repair or undrain.
     is_connected = topology.find_sites_with(INTACT_LINK_STATE.find_routers_in_service(topology))
+    is_connected &= topology.find_sites_with(snapshot.is_deployed)
     unserved_sites = np.flatnonzero(
         is_connected & ~topology.find_sites_with(snapshot.is_in_service)
     )

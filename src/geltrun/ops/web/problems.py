@@ -10,7 +10,7 @@ import numpy as np
 from geltrun.model.formatting import format_number
 from geltrun.model.node import Role
 from geltrun.model.settings import LEASE_CYCLES
-from geltrun.ops.inspection.snapshot import NO_RECORDS, Snapshot
+from geltrun.ops.inspection.snapshot import NO_RECORDS, NOT_DEPLOYED, Snapshot
 from geltrun.ops.inspection.status import ROUNDING_LOSS, ClusterStatus, SliceRow
 
 OVERLOAD_UTILIZATION = 1.000001  # routers measure in single precision
@@ -96,6 +96,10 @@ def _list_node_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[P
             detail = f"the log of {node} lacks this instant"
             routers = routers if node.role is Role.ROUTER else None
             yield Problem(Severity.WARNING, "state_unknown", detail, sites=routers)
+        elif error == NOT_DEPLOYED:
+            yield Problem(
+                Severity.INTENDED, "router_not_deployed", f"{node}: {error}", sites=routers
+            )
         elif node.role is Role.ROUTER and node.index in snapshot.unreadable_routers:
             detail = f"{node} cannot read its device: {error}"
             yield Problem(Severity.WARNING, "state_unknown", detail, sites=routers)
@@ -126,7 +130,10 @@ def _group_links_by_router(problems: list[Problem]) -> list[Problem]:
     down_links = [problem for problem in problems if problem.kind == "link_down"]
 
     def add_links(problem: Problem) -> Problem:
-        if problem.kind not in ("router_unreachable", "drained_router_off") or not problem.sites:
+        if (
+            problem.kind not in ("router_unreachable", "drained_router_off", "router_not_deployed")
+            or not problem.sites
+        ):
             return problem
         links = tuple(each for each in down_links if problem.sites[0] in (each.sites or ()))
         return replace(problem, consequences=links)
