@@ -51,7 +51,9 @@ def test_circuit_keeps_the_id_that_was_deployed_as_an_integer():
     assert (topology.circuit_ids, topology.retired_links) == ({0: "7", 1: "8", 2: "9"}, set())
 
 
-@pytest.mark.parametrize(("name", "spelling"), [("7", "7.0"), ("7.0", "7"), ("Duct", "DUCT")])
+@pytest.mark.parametrize(
+    ("name", "spelling"), [("7", "7.0"), ("7.0", "7"), ("7,0", "7"), ("Duct", "DUCT")]
+)
 def test_a_group_and_a_circuit_keep_their_deployed_spelling(name, spelling):
     deployed = replace(build_export("abc", ("ab", 10, name)), risk_groups={name: (0,)})
     export = build_export("abc", ("bc", 30, "new"), ("ab", 20, spelling))

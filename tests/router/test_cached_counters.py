@@ -245,3 +245,23 @@ def test_stray_packets_leave_no_cache_period_for_the_next_process():
     for step in range(700):
         meter.measure_rates(np.uint64([0, 1500 * (step // 200)]), step / 10)
     assert meter.cache_period_s == 0
+
+
+@pytest.mark.parametrize("other_gbps", [0, 10])
+@pytest.mark.parametrize(
+    ("declared_period_s", "earlier_gigabits"), [(3.0, 1e-5), (0.0, 1e-5), (3.0, 30)]
+)
+def test_earlier_pauses_prolong_no_rate(declared_period_s, earlier_gigabits, other_gbps):
+    def count_gigabits(time_s):
+        counted_s = (time_s + 0.05) // 3 * 3
+        transfer_gigabits = 50 * np.clip(counted_s - 102, 0, 6)
+        earlier_count = min(counted_s // 21, 4)
+        return np.array(
+            [other_gbps * counted_s, earlier_gigabits * earlier_count + transfer_gigabits]
+        )
+
+    time_s, rate_gbps = list_rates(count_gigabits, declared_period_s, 0.1, 130)
+    is_period_known = declared_period_s or other_gbps
+    is_running = (time_s > (105.6 if is_period_known else 108.6)) & (time_s < 111)
+    assert rate_gbps[is_running, 1] == pytest.approx(50, rel=0.06)
+    assert not rate_gbps[time_s > 115, 1].any()

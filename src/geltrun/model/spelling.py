@@ -4,12 +4,13 @@ from unicodedata import category, normalize
 
 
 def fold_spelling(name: str) -> str:
-    """Return one key for names that differ only in case, width, a final "." or ".0", repeated
+    """Return one key for names that differ only in case, width, a final ".", ".0" or ",0", repeated
     spaces or invisible characters.
     """
     if not name.isascii():
         name = normalize("NFKC", "".join(each for each in name if category(each) != "Cf"))
-    return strip_zero_fraction(" ".join(name.casefold().split()).rstrip("."))
+    name = " ".join(name.casefold().split()).rstrip(".")
+    return name[:-2] if name.endswith((".0", ",0")) and name[:-2].isdecimal() else name
 
 
 def strip_zero_fraction(name: str) -> str:

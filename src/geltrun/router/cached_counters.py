@@ -49,6 +49,7 @@ class CachedCounterMeter:
         self._own_period_s = np.zeros(byte_count.shape)  # 0 until it has two intervals
         self._is_counter_live = np.zeros(byte_count.shape, bool)
         self._changed_at_s = np.full(byte_count.shape, -np.inf)
+        self._was_stray = np.zeros(byte_count.shape, bool)  # its last step
         self._change_poll_s = np.zeros(byte_count.shape)  # the poll interval of each last change
         # The start of each counter's next span, and the bytes and the duration of its last one.
         self._start_count: IntArray = byte_count.copy()
@@ -97,11 +98,18 @@ class CachedCounterMeter:
             self._poll_intervals_s.append(poll_s)
         max_poll_s = MAX_POLL_RATIO * median_low(self._poll_intervals_s)
         is_dated, follows_gap = has_grown & (poll_s <= max_poll_s), self._change_poll_s > max_poll_s
+        is_stray = has_grown & (byte_count - self._byte_count <= MAX_STRAY_BYTES)
+        # The pauses between stray packets say nothing about the refreshes of later traffic.
+        has_started = has_grown & ~is_stray & self._was_stray
+        self._was_stray[has_grown] = is_stray[has_grown]
+        self._intervals_s[has_started[..., None] & ~self._is_successive] = np.inf
+        self._own_period_s[has_started] = 0.0
+        follows_gap |= has_started & (interval_s > poll_s)
         if (has_interval := is_dated & ~follows_gap & np.isfinite(interval_s)).any():
             # A longer period must not return its last rate to a counter that is already idle.
             self._span_bytes[interval_s > self._get_idle_time()] = 0.0
-            has_traffic = (byte_count - self._byte_count)[has_interval].max() > MAX_STRAY_BYTES
-            self._record_intervals(has_interval, interval_s, poll_s, max_poll_s, bool(has_traffic))
+            has_traffic = not is_stray[has_interval].all()
+            self._record_intervals(has_interval, interval_s, poll_s, max_poll_s, has_traffic)
         is_resumed = is_dated & (follows_gap | (interval_s >= self._get_idle_time()))
         span_s = now_s - self._start_s
         is_measured = is_dated & (is_resumed | (span_s >= MIN_SPAN_POLLS * poll_s))
@@ -133,20 +141,22 @@ class CachedCounterMeter:
             np.take_along_axis(sorted_s, index, axis=-1)[..., 0]
             for index in (np.maximum(count - 1, 0) // 2, count // 2)
         )
-        self._own_period_s = np.where(count[..., 0] > 1, low_s, 0.0)
+        is_declared = self._declared_period_s > 2 * poll_s
+        max_period_s = self._declared_period_s if is_declared else MAX_REFRESH_INTERVAL_S
+        self._own_period_s = np.where(count[..., 0] > 1, np.minimum(low_s, max_period_s), 0.0)
         # A cache whose period is close to the polling interval also changes in most polls.
-        if not 0 < self._declared_period_s <= 2 * poll_s:
+        if is_declared or not self._declared_period_s:
             is_frequent = (high_s <= max_poll_s) | self._is_successive[..., -2:].all(axis=-1)
             self._is_counter_live |= has_interval & is_frequent
         self._is_counter_live &= self._is_successive.any(axis=-1)
         # The intervals of a counter that has stopped say nothing about the present.
         is_current = interval_s <= new_s.max()
-        self._period_s = float(high_s[is_current].min())
+        self._period_s = float(high_s[is_current].min(initial=max_period_s))
         self._is_live = bool(self._is_counter_live[is_current].any())
         if self._is_live:
             self.cache_period_s = 0.0
         elif has_traffic:
-            self.cache_period_s = min(self._period_s, MAX_REFRESH_INTERVAL_S)
+            self.cache_period_s = self._period_s
 
     def _get_idle_time(self) -> FloatArray:
         period_s = np.maximum(self._own_period_s, max(self._period_s, self._declared_period_s))

@@ -164,9 +164,14 @@ def test_numbered_sites_match_a_list_that_has_them_as_floats(import_links, tmp_p
 
 def test_a_name_with_a_decimal_comma_is_no_list(import_links):
     header = "source;target;capacity_gbps;srlg;tags;circuit_id"
-    topology = import_links(f"{header}\nA;B;1,5;7,0;3,0;11,0\nB;C;1;8,0;;12,0\nA;C;1;7,8;;")
-    assert topology.group_links == {"7.0": (0, 2), "8.0": (1, 2)}
+    topology = import_links(f"{header}\nA;B;1,5;7,0;3,0;11,0\nB;C;1;8,0;;12,0\nA;C;1;;;")
+    assert topology.group_links == {"7.0": (0,), "8.0": (1,)}
     assert (topology.link_tags, topology.circuit_ids) == ({"3": (0,)}, {0: "11", 1: "12"})
+
+
+def test_a_list_may_end_in_group_0_beside_decimal_commas(import_links):
+    topology = import_links("source;target;capacity_gbps;srlg\nA;B;1,5;12,0\nB;C;1;12,5")
+    assert topology.group_links == {"0": (0,), "12": (0, 1), "5": (1,)}
 
 
 def test_spellings_of_a_group_are_merged(import_links):

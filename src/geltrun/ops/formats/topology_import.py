@@ -102,7 +102,7 @@ def import_topology_rows(
     edges = _select_active_edges(path, graph.edges, options.active_statuses)
     if graph.nodes is None:
         edges = _select_two_ended_edges(edges, listed_names)
-    edges = list(map(_replace_decimal_commas, edges))
+    edges = _replace_decimal_commas(edges)
     edges = convert_admin_groups(path, _qualify_circuit_ids(path, _restore_integer_ids(edges)))
     limits.check_count(path, "edges", len(edges), 1, MAX_EDGE_COUNT)
     nodes, router_sites = graph.nodes or _collect_nodes(edges), dict[str, str]()
@@ -206,16 +206,24 @@ def _is_placeholder(name: str) -> bool:
     return is_missing or NO_SITE.fullmatch(name) is not None
 
 
-def _replace_decimal_commas(edge: Row) -> Row:
-    """In a file with decimal commas, "7,0" is the name 7 as a float, and not a list of 7 and 0."""
-    if not (edge.has_decimal_comma or edge.has_ignored_decimal_comma):
-        return edge
-    cells = {
-        column: text.replace(",", ".")
+def _replace_decimal_commas(edges: list[Row]) -> list[Row]:
+    """With decimal commas, a column that has only cells like "7,0" has floats, and no lists."""
+    if not any(edge.has_decimal_comma or edge.has_ignored_decimal_comma for edge in edges):
+        return edges
+    columns = [
+        column
         for column in ("circuit_id", "srlg", "tags", "admin_group")
-        if (text := edge.get_text(column)).endswith(",0") and text[:-2].isdecimal()
-    }
-    return replace(edge, cells={**edge.cells, **cells})
+        if all(
+            text.lower() in MISSING_VALUES or (text.endswith(",0") and text[:-2].isdecimal())
+            for text in (edge.get_text(column) for edge in edges)
+        )
+    ]
+    return [
+        replace(
+            e, cells={c: t.replace(",", ".") if c in columns else t for c, t in e.cells.items()}
+        )
+        for e in edges
+    ]
 
 
 def _restore_integer_ids(edges: list[Row]) -> list[Row]:
