@@ -14,6 +14,7 @@ from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.model.events import GrantsChanged, LinkLoadChanged, PlanAccepted
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
+from geltrun.model.topology import Routers
 from geltrun.model.traffic import TrafficSeries
 from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
@@ -92,7 +93,12 @@ def largest_pair_gbps():
 
 
 @pytest.fixture
-def cluster(tmp_path, monkeypatch, cluster_options, largest_pair_gbps):
+def has_routers():
+    return False
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch, cluster_options, largest_pair_gbps, has_routers):
     monkeypatch.chdir(tmp_path)
     source, target = np.array(np.nonzero(1 - np.eye(4)), np.int32)
     history = TrafficSeries(source, target, np.ones((300, 12)), 0.0, 300.0)
@@ -102,9 +108,11 @@ def cluster(tmp_path, monkeypatch, cluster_options, largest_pair_gbps):
         ("old", RING_LINKS, []),
         ("new", [*RING_LINKS, (3, 4, 400, 1)], ["--from", "old"]),
     ):
-        write_scenario(
-            Scenario(build_topology(links), traffic, history, 2), tmp_path / f"{name}-scenario"
-        )
+        topology = build_topology(links)
+        if has_routers:
+            sites = np.arange(topology.site_count, dtype=np.int32)
+            topology = replace(topology, routers=Routers(tuple(f"r{e}" for e in sites), sites))
+        write_scenario(Scenario(topology, traffic, history, 2), tmp_path / f"{name}-scenario")
         assert run_command("provision", f"{name}-scenario", name, *options) == 0
     with ExitStack() as stack:
         nodes = [*list_nodes(read_network(tmp_path / "new")), NodeId(Role.ROUTER, 5)]
@@ -145,8 +153,6 @@ def check_site_is_added(cluster, capsys):
     assert run_step("prepare", "new", "--inventory", "mistyped.csv") == 0
     check_frozen_slice_does_not_block_going_back(cluster)
     assert run_step("prepare", "new", "--inventory", "new.csv") == 0
-    capsys.readouterr()
-    assert not read_view(capsys, "status", "cluster").get("sites_out_of_service")
     cluster.start_node(ADDED_ROUTER)
     assert cluster.processes[ADDED_ROUTER].wait(60) == 3
     assert "start it after" in (cluster.root / f"{ADDED_ROUTER}.log").read_text()
@@ -310,3 +316,16 @@ def test_second_directory_learns_the_corrected_address_of_an_added_router(cluste
     commit_added_site(cluster)
     rows = fetch_migration_status("second").slices
     assert sum(row.router_count for row in rows if row.state == "committed") == 5
+
+
+@pytest.mark.parametrize("has_routers", [True])
+def test_an_added_site_is_out_of_service_only_from_its_commit(cluster, capsys):
+    def list_unserved_sites():
+        capsys.readouterr()
+        return read_view(capsys, "status", "cluster").get("sites_out_of_service")
+
+    assert run_step("prepare", "new", "--inventory", "new.csv") == 0
+    cluster.wait_for_plans()
+    assert not list_unserved_sites()
+    assert run_step("commit", "new") == 0
+    wait_until(lambda: list_unserved_sites() == ["s4"], 90)

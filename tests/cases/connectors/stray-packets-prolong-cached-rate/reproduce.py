@@ -23,7 +23,9 @@ PERIOD_S, PACKET_INTERVAL_S = 3, 21
 
 def check_promise(workspace):
     if "--released" in sys.argv:
-        workspace.program = os.environ.get("RELEASED_PROGRAM") or workspace.extract_release("76a24948", "0.6.0")
+        workspace.program = os.environ.get("RELEASED_PROGRAM") or workspace.extract_release(
+            "76a24948", "0.6.0"
+        )
     options = ["--gnmi-reads", f"--gnmi-cache-seconds={PERIOD_S}"]
     cluster = ConnectorCluster(
         workspace, LINKS, TRAFFIC, 300, 1, options=options, has_bgp=False, has_replayers=False
