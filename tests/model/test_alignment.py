@@ -63,6 +63,16 @@ def test_a_group_and_a_circuit_keep_their_deployed_spelling(name, spelling):
     assert topology.circuit_ids == {0: name, 1: "new"}
 
 
+@pytest.mark.parametrize("spelling", ["duct", "Duct"])
+def test_each_deployed_spelling_of_a_group_gets_its_new_links(spelling):
+    deployed = build_export("abc", ("ab", 10, "1"), ("bc", 10, "2"))
+    deployed = replace(deployed, risk_groups={"DUCT": (1,), "duct": (0,)})
+    export = build_export("abc", ("ab", 10, "1"), ("bc", 10, "2"), ("ac", 10, "3"))
+    export = replace(export, risk_groups={spelling: (0, 1, 2)})
+    topology = Alignment.from_topologies(deployed, export).topology
+    assert topology.group_links == {"DUCT": (0, 1, 2), "duct": (0, 1, 2)}
+
+
 def test_circuits_keep_their_rows_and_directions():
     faults = Fault(FaultKind.LINK_DOWN, 1, 0), Fault(FaultKind.ROUTER_RESTART, 3, 0)
     aligned = align_scenario(DEPLOYED, build_scenario(EXPORT, faults))

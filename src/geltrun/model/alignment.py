@@ -100,12 +100,21 @@ def respell_names(deployed: Topology, export: Topology) -> Topology:
     For example, pandas writes "7" as "7.0" once another row of that column is blank.
     """
     new_ids = _match_spellings(deployed.circuit_links, export.circuit_links)
-    new_groups = _match_spellings(deployed.group_links, export.group_links)
-    if not (new_ids or new_groups):
+    # Release 0.6.0 can have deployed several spellings of a group, and drained any of them.
+    spellings = defaultdict(list)
+    for name in deployed.group_links.keys() - export.group_links.keys():
+        spellings[fold_spelling(name)].append(name)
+    groups: dict[str, tuple[int, ...]] = {}
+    for name, links in export.group_links.items():
+        names = spellings.pop(fold_spelling(name), [])
+        groups |= dict.fromkeys(
+            [*names, name] if name in deployed.group_links else names or [name], links
+        )
+    if not new_ids and groups == export.group_links:
         return export
     circuit_ids = {link: new_ids.get(name, name) for name, link in export.circuit_links.items()}
-    groups = sorted((new_groups.get(name, name), e) for name, e in export.group_links.items())
-    return replace(export, circuit_ids=circuit_ids or UNSET, risk_groups=dict(groups) or UNSET)
+    groups = dict(sorted(groups.items()))
+    return replace(export, circuit_ids=circuit_ids or UNSET, risk_groups=groups or UNSET)
 
 
 def _match_spellings(deployed_names: Collection[str], names: Collection[str]) -> dict[str, str]:
