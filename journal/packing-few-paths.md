@@ -34,13 +34,13 @@ A wrong guess on the way: we took seed 199 for a path without a fitted flow, and
 
 The harmless refusals are still four more than in 0.6.0.
 
-`python -m benchmarks.device_limits peak --seed 8124`, of the optimum, one run each, before the weights:
+`python -m benchmarks.device_limits peak --seed 8124`, of the optimum, one run each:
 
 | Paths per policy | Before | After |
 | --- | --- | --- |
-| 2, which only the routers know | 98.78% | 99.25% |
+| 2, which only the routers know | 98.78% | 99.20% |
 | 1, which only the routers know | 94.33% | 95.04% |
-| 1, which the planner knows too | 97.64% (0.6.0) | 99.57% |
+| 1, which the planner knows too | 97.64% (0.6.0) | 99.56% |
 
 CPU time of one slice's plan on `backbone`, the median of six, on a busy machine. Without a limit no code has changed.
 
