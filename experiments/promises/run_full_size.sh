@@ -13,7 +13,7 @@ python -m experiments.promises.full_size prepare "$output" --seed "$seed" 2>/dev
 wait
 python -m experiments.promises.full_size run "$output" >"$output/commands.log" 2>&1
 nice -n 19 python -m experiments.promises.full_size_checks "$output" --workers 3 >"$output/checks.log" 2>&1 &
-nice -n 19 python -m geltrun report "$output/cluster" --workers 6 >"$output/report.log" 2>/dev/null &
+nice -n 19 python -m geltrun report "$output/cluster" --workers 10 >"$output/report.log" 2>/dev/null &
 python -m experiments.promises.full_size run "$output" --reference
 python -m experiments.promises.full_size_checks "$output" --reference >"$output/isolation.log" 2>&1
 wait
