@@ -203,6 +203,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Audits
 
+- [The final audit of 0.7.0](final-audit-of-0-7.md)
 - [The final audit of 0.6.0](final-audit.md)
 - [An audit of policies, operator commands and upgrades](audit-of-policies.md)
 - [Enforcing the policy against faults, and narrowing its checks](policy-enforcement.md)
