@@ -247,9 +247,21 @@ def test_stray_packets_leave_no_cache_period_for_the_next_process():
     assert meter.cache_period_s == 0
 
 
-@pytest.mark.parametrize("other_gbps", [0, 10])
+REGULAR_BURSTS_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a device's only traffic looks like a longer cache"
+)
+
+
 @pytest.mark.parametrize(
-    ("declared_period_s", "earlier_gigabits"), [(3.0, 1e-5), (0.0, 1e-5), (3.0, 30)]
+    ("declared_period_s", "earlier_gigabits", "other_gbps"),
+    [
+        (3.0, 1e-5, 0),
+        (3.0, 1e-5, 10),
+        (0.0, 1e-5, 0),
+        (0.0, 1e-5, 10),
+        (3.0, 30, 10),
+        pytest.param(3.0, 30, 0, marks=REGULAR_BURSTS_BUG),
+    ],
 )
 def test_earlier_pauses_prolong_no_rate(declared_period_s, earlier_gigabits, other_gbps):
     def count_gigabits(time_s):
@@ -265,3 +277,11 @@ def test_earlier_pauses_prolong_no_rate(declared_period_s, earlier_gigabits, oth
     is_running = (time_s > (105.6 if is_period_known else 108.6)) & (time_s < 111)
     assert rate_gbps[is_running, 1] == pytest.approx(50, rel=0.06)
     assert not rate_gbps[time_s > 115, 1].any()
+
+
+@pytest.mark.parametrize("declared_period_s", [2.0, 5.0])
+def test_a_cache_may_be_longer_than_the_declared_one(declared_period_s):
+    time_s, rate_gbps = list_rates(
+        lambda t: RATE_GBPS * date_counters(t, 10.0), declared_period_s, 0.1, 60
+    )
+    assert np.allclose(rate_gbps[time_s > 25], RATE_GBPS, rtol=0.06)

@@ -142,8 +142,6 @@ class CachedCounterMeter:
             for index in (np.maximum(count - 1, 0) // 2, count // 2)
         )
         is_declared = self._declared_period_s > 2 * poll_s
-        max_period_s = self._declared_period_s if is_declared else MAX_REFRESH_INTERVAL_S
-        self._own_period_s = np.where(count[..., 0] > 1, np.minimum(low_s, max_period_s), 0.0)
         # A cache whose period is close to the polling interval also changes in most polls.
         if is_declared or not self._declared_period_s:
             is_frequent = (high_s <= max_poll_s) | self._is_successive[..., -2:].all(axis=-1)
@@ -151,7 +149,14 @@ class CachedCounterMeter:
         self._is_counter_live &= self._is_successive.any(axis=-1)
         # The intervals of a counter that has stopped say nothing about the present.
         is_current = interval_s <= new_s.max()
-        self._period_s = float(high_s[is_current].min(initial=max_period_s))
+        self._period_s = float(high_s[is_current].min(initial=MAX_REFRESH_INTERVAL_S))
+        max_period_s = MAX_REFRESH_INTERVAL_S
+        if is_declared:
+            # The declaration is the cluster's, so traffic can show a longer period of this device.
+            measured_s = self._period_s if has_traffic else self.cache_period_s
+            max_period_s = max(self._declared_period_s, measured_s)
+        self._period_s = min(self._period_s, max_period_s)
+        self._own_period_s = np.where(count[..., 0] > 1, np.minimum(low_s, max_period_s), 0.0)
         self._is_live = bool(self._is_counter_live[is_current].any())
         if self._is_live:
             self.cache_period_s = 0.0
