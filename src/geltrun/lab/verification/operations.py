@@ -151,7 +151,7 @@ def _list_frozen_renewals(
     has_network_change = history.has_segment_depth_change or bool(
         history.absences or history.capacity_changes or history.policies.router_changes
     )
-    policy_paths: list[list[list[int]]] = []
+    plan_paths: PlanPaths | None = None
     for event in history.logs.get_router_log(router).events:
         if isinstance(event, events.IntentChanged):
             is_frozen = slice_index in event.frozen_slices
@@ -171,13 +171,13 @@ def _list_frozen_renewals(
             since_s = max(frozen_at_s, migrated_at_s) if has_network_change else frozen_at_s
             is_changed = is_frozen and event.paths_digest != digest
             period_s = accepted_at_s, until_s
-            if is_changed and _has_unusable_paths(history, router, policy_paths, intents, period_s):
+            if is_changed and _has_unusable_paths(history, router, plan_paths, intents, period_s):
                 since_s = max(since_s, interrupted_at_s)
             if digest and is_frozen and rollouts.has_applied(router, since_s, event.time_s):
                 yield event, digest
             digest, accepted_at_s = event.paths_digest, event.time_s
         elif isinstance(event, PlanPaths):
-            policy_paths = event.policy_paths
+            plan_paths = event
         elif isinstance(event, events.MigrationStepApplied):
             migrated_at_s = event.time_s
         elif isinstance(event, ForwardingState) and not (event.is_leased and event.admits_traffic):
@@ -187,7 +187,7 @@ def _list_frozen_renewals(
 def _has_unusable_paths(
     history: History,
     router: int,
-    policy_paths: list[list[list[int]]],
+    plan_paths: PlanPaths | None,
     intents: list[LoggedIntent],
     period_s: tuple[float, float],
 ) -> bool:
@@ -208,7 +208,7 @@ def _has_unusable_paths(
     return any(
         any(routers.intersection(topology.arc_tail[arcs]) for arcs in paths)
         or not any(capacity_gbps[arcs].all() for arcs in paths)
-        for paths in filter(None, policy_paths)
+        for paths in filter(None, plan_paths.decode_paths() if plan_paths else ())
     )
 
 

@@ -90,7 +90,11 @@ class DrainUse(Event, frozen=True):
 class PlanPaths(Event, frozen=True):
     """The paths of a router's last plan. It follows each change of them during a freeze."""
 
-    policy_paths: list[list[list[int]]]  # [policy][path], the arcs
+    content: bytes  # Every check reads the whole log, and few need these many lists.
+
+    def decode_paths(self) -> list[list[list[int]]]:
+        """Return the arcs by [policy][path]."""
+        return msgspec.msgpack.decode(self.content, type=list[list[list[int]]])
 
 
 class NodeLog:
@@ -255,7 +259,8 @@ def summarize_router_log(
         if event is state and state.is_leased and policies.paths.path_count:
             plan_paths, plan_digest = policies.paths, state.paths_digest
         if intent.frozen_slices and plan_digest != summarized_digest:
-            summary.append(PlanPaths(event.time_s, _list_policy_paths(plan_paths)))
+            content = msgspec.msgpack.encode(_list_policy_paths(plan_paths))
+            summary.append(PlanPaths(event.time_s, content))
             summarized_digest = plan_digest
         has_changed = isinstance(event, ForwardingState | IntentChanged | RouterStarted)
         if has_changed and (had_drains or intent.drained_links or intent.drained_sites):
