@@ -1,13 +1,16 @@
 """What a router whose writes fail, as on a read-only disk, costs the others of its slice."""
 
+from dataclasses import replace
+
 import pytest
 
+from checking.contended_network import AdversarialPlanner
 from geltrun.lab.simulation.environment import WriteOutcome
 from geltrun.model.settings import LEASE_CYCLES
 from tests.controller import scripted_cluster
 from tests.controller.scripted_cluster import run_cycles, run_seconds
 from tests.controller.test_generations import fill_disks
-from tests.controller.test_revocation import SITES, require_admission
+from tests.controller.test_revocation import SITES, compute_used_share, require_admission
 from tests.router.shares.test_lending import (
     FIRST_PAIR,
     SECOND_PAIR,
@@ -55,3 +58,27 @@ def test_a_failed_router_is_revoked_beside_one_whose_write_hangs():
     cluster.stop_router(6)
     run_seconds(cluster, 60)
     assert cluster.revoked_sites == {6}
+
+
+@pytest.mark.parametrize("is_slow_first", [False, True])
+@pytest.mark.parametrize("duration_s", [1.0, 2.5])
+def test_a_slow_disk_undoes_no_revocation(duration_s, is_slow_first, monkeypatch):
+    def check_share():
+        assert compute_used_share(cluster, SITES[:-1]) == pytest.approx(1)
+
+    def repeat_routings(planner, estimate, *arguments):
+        return compute_routings(planner, replace(estimate, cycle=0), *arguments)
+
+    compute_routings = AdversarialPlanner.compute_routings
+    monkeypatch.setattr(AdversarialPlanner, "compute_routings", repeat_routings)
+    cluster = scripted_cluster.start_cluster(len(SITES))
+    cluster.environment.draw_write_outcome = lambda node: (
+        WriteOutcome(duration_s) if node.index in slow_sites else WriteOutcome()
+    )
+    slow_sites = [3] * is_slow_first
+    run_cycles(cluster, 1)
+    cluster.stop_router(SITES[-1])
+    run_seconds(cluster, 20)
+    slow_sites.append(3)
+    cluster.extra_checks.append(check_share)
+    run_cycles(cluster, 2)

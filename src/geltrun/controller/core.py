@@ -396,6 +396,7 @@ class Controller:
         self._restoration.set_inputs(self._scheduler.inputs, now_s)
         next_cycle_s = self._settings.get_cycle_start(self._settings.get_cycle(now_s) + 1)
         deadlines_s = [math.inf, next_cycle_s, self._election.campaign_timeout_at_s]
+        deadlines_s.append(self._election.member_timeout_at_s)
         deadlines_s += self._election.revocable_at_s, self._election.revocation_due_at_s
         deadlines_s += self._election.repetition_at_s, self._restoration.due_at_s
         deadlines_s += self._rollout.list_deadlines() if self._rollout else ()

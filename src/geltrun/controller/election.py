@@ -50,6 +50,10 @@ ROUNDS_PER_CYCLE = 16
 MAX_ROUNDS_PER_S = 32  # of all slices; half the growth of a router's limit (see ``router.lease``)
 # With a quorum, a campaign waits this long for the other routers, and at most half a cycle.
 CAMPAIGN_TIMEOUT_S = 2.0
+# Without a member, a revocation gives nothing to the others. So it also waits for a slow member's
+# two writes, each of which can follow one that no request needs. A mere repetition changes no
+# allowance, and waits the maximum for any member.
+REVOCATION_WRITE_COUNT, MAX_MEMBER_DELAY_S = 4, 10.0
 # A router that restarts within this time keeps its plan, unless a job counts on its revocation.
 REVOCATION_DELAY_S = 1.0
 # While revoked routers return, each would abort a new cycle's revocation, and no campaign would
@@ -90,7 +94,7 @@ class Election:
         }
         self.state = ElectionState.STANDBY
         self.election_id = self._highest_id = self._campaign_cycle = 0
-        self.campaign_timeout_at_s = -math.inf
+        self.campaign_timeout_at_s = self.member_timeout_at_s = -math.inf
         self.term = 0  # the ID of the last campaign that rebuilt the table
         self._is_table_built = self._is_migrating = False
         self._generation = self._reported_generation = Generation(config.slice_index)
@@ -103,6 +107,7 @@ class Election:
         self.revocation_due_at_s = -math.inf
         self.repetition_at_s = -math.inf  # the earliest time of a new cycle's revocation
         self._is_returning = False  # a router that this election has revoked is connected again
+        self._is_repetition = False  # the campaign revokes the same routers as the last one
         self._revoking_routers: set[int] = set()
         self._revoked_routers: set[int] = set()  # in this election, and disconnected
 
@@ -112,7 +117,7 @@ class Election:
         self._start_campaign(now_s)
         if may_be_healing:
             self._heal_timeout_at_s = self.campaign_timeout_at_s
-        self.term, self._is_table_built = self.election_id, False
+        self.term, self._is_table_built, self._is_repetition = self.election_id, False, False
         self._reservation_table.start_rebuild()
 
     def set_cut(self, routers: frozenset[int], cut_at_s: float, revocable_at_s: float) -> bool:
@@ -261,8 +266,10 @@ class Election:
 
     def _start_campaign(self, now_s: float) -> None:
         self._campaign_cycle = self._settings.get_cycle(now_s)
+        routers = self.find_revocable_routers()
+        self._is_repetition = routers == self._revoked_routers and not self._is_returning
         self.state, self._is_returning = ElectionState.CAMPAIGNING, False
-        self._revoking_routers, self._revoked_routers = self.find_revocable_routers(), set()
+        self._revoking_routers, self._revoked_routers = routers, set()
         self.election_id = self._highest_id = self._select_round(now_s) << NONCE_BITS | self._nonce
         self.campaign_timeout_at_s = now_s + min(CAMPAIGN_TIMEOUT_S, self._settings.cycle_s / 2)
         for session in self.sessions.values():
@@ -448,7 +455,10 @@ class Election:
 
     def _finish_campaign(self, now_s: float) -> None:
         missing_routers = self._find_missing_routers()
-        if self._has_quorum() and (not missing_routers or now_s >= self.campaign_timeout_at_s):
+        self.member_timeout_at_s = self.campaign_timeout_at_s
+        if self._revoking_routers:
+            self.member_timeout_at_s += self._compute_member_delay(missing_routers)
+        if self._has_quorum() and (not missing_routers or now_s >= self.member_timeout_at_s):
             self.state = ElectionState.LEADING
             for router in missing_routers:
                 self.sessions[router].generation_id = None
@@ -456,6 +466,13 @@ class Election:
             if not self._is_table_built:
                 self._is_table_built = True
                 self._reservation_table.finish_rebuild(missing_routers, now_s)
+
+    def _compute_member_delay(self, missing_routers: set[int]) -> float:
+        members = (self.sessions[router] for router in missing_routers - self.disconnected_routers)
+        durations_s = [each.write_duration_s for each in members if not each.is_unresponsive]
+        if durations_s and self._is_repetition and not self._is_returning:
+            return MAX_MEMBER_DELAY_S
+        return min(REVOCATION_WRITE_COUNT * max(durations_s, default=0.0), MAX_MEMBER_DELAY_S)
 
     def _has_quorum(self) -> bool:
         return self.find_quorum_stamp().sequence > 0

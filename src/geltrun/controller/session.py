@@ -33,6 +33,7 @@ class RouterSession:
         self.status: RouterStatus | None = None  # of the last accepted reply
         self.installed: Plan | None = None  # acknowledged, with no plan sent since
         self.is_unresponsive = False
+        self.write_duration_s = 0.0  # the round trip of the last plan or needed fence
         # Bounds of how far the router's clock was ahead, at its last acknowledgment.
         self.min_clock_offset_s, self.max_clock_offset_s = -math.inf, math.inf
         self._timeout_at_s, self._exempt_until_s = math.inf, -math.inf
@@ -165,6 +166,8 @@ class RouterSession:
 
     def close_acknowledged(self, status: RouterStatus, now_s: float) -> None:
         self.confirmed = self.sent
+        if isinstance(self.request, Plan) or not self.is_fenced:
+            self.write_duration_s = now_s - self.sent.time_s
         self.min_clock_offset_s = status.clock_s - now_s
         self.max_clock_offset_s = status.clock_s - self.sent.time_s
         self.is_voter = status.kind is not ForwardingKind.EMPTY and not status.abstains
