@@ -13,7 +13,8 @@ A router cannot know its error in the following cases (see docs/design/time.md).
   trip to the farthest connected router. If the right wall clocks are so far apart that no majority
   supports their median, they are a source only after ``VOTE_TIMEOUT_S`` without a new one. Until
   then, their votes equal those of a group with a wrong clock, which later votes would outvote.
-  A neighbour whose device lags passes no time on, since it holds its responses.
+  A neighbour whose device lags passes no time on, since it holds its responses. But such a
+  router still takes the time of its own neighbours, which may all be faulty.
 - It was connected to a faulty router while it had no source. A right wall clock votes for any time
   within ``VOTE_RADIUS`` clock errors of itself, and a running router leaves ``MIN_STEP_S``
   uncorrected, so the tolerance grows by their sum.
@@ -81,6 +82,7 @@ class ClockChecker:
     def _update_time_sources(self) -> None:
         link_layer, now_s = self._cluster.link_layer, self._cluster.scheduler.now_s
         neighbours = self._cluster.find_connected_neighbours(link_layer.failed_links)
+        linked = self._cluster.find_connected_neighbours(link_layer.failed_links, True)
         speakers = link_layer.speakers
         faulty_routers = {node.index for node in self.faulty_nodes if node.role is Role.ROUTER}
         self._drift_rate = SLEW_RATE * any(
@@ -104,6 +106,9 @@ class ClockChecker:
                 map(speakers.get, routers)
             )
             has_fault = len(right_routers) < len(routers)
+            others = linked.get(router, set())
+            if self._time_sources.isdisjoint(map(speakers.get, others)):
+                has_fault |= not others.isdisjoint(faulty_routers)
             has_fault |= math.inf in map(self._deadlines_s.get, routers)
             if (has_fault and not has_source) or router in self._stopped_sites & faulty_routers:
                 self._deadlines_s[router] = math.inf

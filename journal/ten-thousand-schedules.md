@@ -38,3 +38,11 @@ Each seed was replayed on its commit, with a note at every change of a router's 
 | 99102925 | A clock that was 1 s behind was stopped for 1.8 s. In holdover it counts votes within twice the clock error, so one neighbour at -1 s confirmed it, and all took that time | Open: `test_no_majority_confirms_a_clock_that_was_stopped_for_under_two_clock_errors`. That width spares running routers a step after a pause, and was left alone |
 | 98000129 | After a blackout, a router between two wrong wall clocks took their time. It passes on no vote that is far from its own clock, so the right ones on its two sides never formed a majority | Open: `test_right_clocks_form_a_majority_across_routers_with_wrong_ones`. Far votes are dropped because nothing would revise them; keeping them needs versions, which [the design](electing-one-time.md) avoids |
 | 99108545, 98300074 | A start connected routers that had all restarted, so none had grants. The start, the links' release and the revocation's timeout of 3 s add up to 5.0 to 5.2 s, with share messages of 0.4 s | Open: `test_the_floor_ends_within_the_deadline_when_a_start_connects_routers_without_grants`. The cause is inferred from that script, which has the seeds' topologies and last faults. A shorter timeout would only revoke loans more often |
+
+Further inheritance schedules with devices, 550 on the fixes of that time, had three violations:
+
+| Seed | Cause | Result |
+| --- | --- | --- |
+| 98401061 | As 99108545 | Open |
+| 98401180 | A result counted on a revocation that an unresponsive member blocked. It moved a router to an arc that the disconnected one held, so that plan had no allowance | Open: `test_a_result_that_counts_on_an_unfinished_revocation_stops_no_router`. Withholding it like an empty target would also hide it from the resolution of swaps. There was no time to test a narrower rule |
+| 98400071 | A router whose device lagged took the time of its only running neighbours, whose wall clocks were wrong. The checker left out its links, and so missed that it had no time source | The checker now counts those neighbours as faults, unless one is a time source |

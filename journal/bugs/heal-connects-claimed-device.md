@@ -17,4 +17,5 @@ which is false for a device without an agent.
 **A second reading,** by another model, agrees with the fix. An echo passes the device's gate, so it proves that the device has the limit, and a claim's ID changes with its names. It found two gaps:
 
 - An echo outlasts the limit, since a router ignores an unreachable heir but still echoes its claim. That was [a bug](slow-heir-misses-cut.md).
-- A claim on safe plans names only siblings. By the code, a stopped agent's device elsewhere in the slice, with a plan in force, is therefore not awaited. The heir then stops within a flood of the heal. No test shows it.
+- A claim on safe plans names only siblings. So no heal awaits a paused router elsewhere in the slice that has a plan in force, and has missed the cut. The heir stops within a flood of the heal.
+  `test_a_paused_router_with_a_plan_shares_no_arc_with_an_heir_after_a_heal` is an expected failure. A claim could list every unreachable router of the slice, but each failure would then interrupt the inheritance. That was not built.

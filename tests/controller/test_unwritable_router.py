@@ -5,8 +5,11 @@ from dataclasses import replace
 import pytest
 
 from checking.contended_network import AdversarialPlanner
+from geltrun.controller.reservations import admits_traffic
 from geltrun.lab.simulation.environment import WriteOutcome
+from geltrun.model.plan import Allowance, Routing
 from geltrun.model.settings import LEASE_CYCLES
+from geltrun.te.planner import SliceRouting
 from tests.controller import scripted_cluster
 from tests.controller.scripted_cluster import run_cycles, run_seconds
 from tests.controller.test_generations import fill_disks
@@ -82,3 +85,29 @@ def test_a_slow_disk_undoes_no_revocation(duration_s, is_slow_first, monkeypatch
     slow_sites.append(3)
     cluster.extra_checks.append(check_share)
     run_cycles(cluster, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan is sent without allowance")
+def test_a_result_that_counts_on_an_unfinished_revocation_stops_no_router(monkeypatch):
+    """Router 2 moves to a link whose share router 6 holds. Router 3 answers no fence."""
+
+    def assign_one_arc(planner, estimate, capacity_gbps, available_share, routers, link_state):
+        inputs = estimate, capacity_gbps, available_share, routers, link_state
+        routings = compute_routings(planner, *inputs).routings
+        for router, routing in routings.items():
+            fraction = routing.allowance.to_dense(len(available_share))
+            fraction[arcs] = (
+                available_share[arcs] * [6 in routers, 6 not in routers] * (router == 2)
+            )
+            fraction[arcs[1]] += available_share[arcs[1]] * (router == 6)
+            routings[router] = Routing(routing.policies, Allowance.from_dense(fraction))
+        return SliceRouting(routings, {})
+
+    compute_routings, arcs = AdversarialPlanner.compute_routings, [2, 4]  # from router 2
+    monkeypatch.setattr(AdversarialPlanner, "compute_routings", assign_one_arc)
+    cluster = scripted_cluster.start_cluster(len(SITES))
+    cluster.environment.delays_s[cluster.routers[3].node] = None
+    cluster.stop_router(6)
+    for _ in range(100):
+        run_seconds(cluster, 0.1)
+        assert admits_traffic(cluster.routers[2].core.allowance, 2, cluster.scenario.topology)

@@ -10,6 +10,7 @@ from checking.invariants import CheckedCluster, InvariantError
 from checking.siblings import build_sibling_network
 from geltrun.controller.core import Controller
 from geltrun.model.intent import IntentKind
+from geltrun.model.node import NodeId, Role
 from geltrun.router.inheritance import NO_INHERITANCE
 from geltrun.router.liveness import MAX_HOLD_TIME_S
 from tests.controller.scripted_cluster import ScriptedEnvironment, run_seconds
@@ -87,3 +88,24 @@ def test_a_declaration_outlasts_a_cut_for_as_long_as_the_device_of_an_heir_can_l
     assert get_inheritance(cluster, 1).declaration
     run_seconds(cluster, 2)
     assert get_inheritance(cluster, 1) == NO_INHERITANCE
+
+
+@pytest.mark.xfail(strict=True, raises=InvariantError, reason="a heal awaits only named routers")
+def test_a_paused_router_with_a_plan_shares_no_arc_with_an_heir_after_a_heal():
+    """The controller does not reach the heirs, and gives their sibling's allowance to others."""
+    scenario, deployment = build_sibling_network(3)
+    environment, settings = ScriptedEnvironment(), replace(SETTINGS, interval_s=40.0)
+    cluster = CheckedCluster(scenario, deployment, settings, [0], environment, Controller)
+    environment.delays_s = {NodeId(Role.ROUTER, heir): None for heir in HEIRS}
+    cluster.start_nodes()
+    run_seconds(cluster, 6 * SETTINGS.cycle_s + 5)
+    cluster.stop_controller(cluster.controllers[0][0])
+    cluster.set_process_paused(cluster.routers[0], True, 10.0)
+    links = list_cut_links(cluster, [0, 1, 8, 9])
+    set_links_failed(cluster, links, True)
+    cluster.crash_process(cluster.routers[ABSENT], 1e6)
+    run_seconds(cluster, 4)
+    if not all(get_inheritance(cluster, each).absent_routers for each in HEIRS):
+        pytest.fail("the heirs have not inherited the safe allowance")
+    set_links_failed(cluster, links, False)
+    run_seconds(cluster, 5)
