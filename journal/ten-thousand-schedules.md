@@ -46,3 +46,11 @@ Further inheritance schedules with devices, 550 on the fixes of that time, had t
 | 98401061 | As 99108545 | Open |
 | 98401180 | A result counted on a revocation that an unresponsive member blocked. It moved a router to an arc that the disconnected one held, so that plan had no allowance | Open: `test_a_result_that_counts_on_an_unfinished_revocation_stops_no_router`. Withholding it like an empty target would also hide it from the resolution of swaps. There was no time to test a narrower rule |
 | 98400071 | A router whose device lagged took the time of its only running neighbours, whose wall clocks were wrong. The checker left out its links, and so missed that it had no time source | The checker now counts those neighbours as faults, unless one is a time source |
+
+Other runs on those fixes added these. The last was not traced.
+
+| Seed | Cause | Result |
+| --- | --- | --- |
+| 98401087, inheritance with devices | A router raised its end of a link, took its loan again, and paused before its advertisement had left. A loan revocation did not await it, since it seemed unreachable. The shares of an arc summed to 1.116; the router had no allowance there, and the policers held | Open: `test_a_revocation_awaits_a_router_that_pauses_before_it_advertises_a_heal`. It breaks the assumption that link state floods within 1 s. No fix was tried |
+| 99200631, mixed | A restarted router brought back a migration step that the others lacked | Probably the [forgotten migration](bugs/lost-stores-forget-migration.md) |
+| 98402125, siblings | `floor` | Open |

@@ -11,3 +11,6 @@
 **Cost.** If a member falls silent while its links stay up, the plans of one such campaign come up to 10 s later. Writes of over about 3 s still exceed the limit. This was not measured on a large cluster.
 
 **Test.** `test_a_slow_disk_undoes_no_revocation`, and the case `sites/slow-disk-undoes-revocation`.
+
+**Still open,** as a model found that tested these fixes. A new leader has timed no write and repeats nothing, so it ends its first campaign after 2 s: one router fell from 55 to 30 Gbps for 12.5 s.
+`test_a_takeover_beside_a_slow_disk_undoes_no_revocation` is an expected failure. After the restart of a router that cannot write, the slice likewise fell from 90 to 70 Gbps for 24 s, because no job followed the new revocation. That has no test, and no fix was tried.

@@ -111,3 +111,19 @@ def test_a_result_that_counts_on_an_unfinished_revocation_stops_no_router(monkey
     for _ in range(100):
         run_seconds(cluster, 0.1)
         assert admits_traffic(cluster.routers[2].core.allowance, 2, cluster.scenario.topology)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it has timed no write of that member"
+)
+def test_a_takeover_beside_a_slow_disk_undoes_no_revocation():
+    cluster = scripted_cluster.start_cluster(len(SITES), instance_count=2)
+    cluster.stop_router(SITES[-1])
+    run_seconds(cluster, 10)
+    cluster.environment.draw_write_outcome = lambda node: (
+        WriteOutcome(2.5) if node.index == 3 else WriteOutcome()
+    )
+    cluster.stop_controller(cluster.controllers[0][0])
+    for _ in range(300):
+        run_seconds(cluster, 0.1)
+        assert not cluster.controllers[0][0].core._excluded_routers & {3}

@@ -442,3 +442,33 @@ def test_shares_converge_after_lost_and_late_messages_without_further_change(see
     ring.draw_share_delays = draw_delays
     ring.run_until(220)
     assert [ring.get_admitted_gbps(site) for site in (1, 2)] == pytest.approx([10, 150])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it still seems unreachable")
+def test_a_revocation_awaits_a_router_that_pauses_before_it_advertises_a_heal():
+    """Its neighbours need 11 s to detect the pause."""
+
+    def send_update(sender, *arguments, **options):
+        if sender != 0 or len(router.synchronizer.down_links) == len(links):
+            send_any_update(sender, *arguments, **options)
+
+    ring, links = start_loan(), TOPOLOGY.find_router_links(0)
+    link_layer, router = ring.cluster.link_layer, ring.cluster.routers[0]
+    for is_failed, time_s in (True, LOAN_AT_S + 0.1), (False, LOAN_AT_S + 0.1):
+        for link in links:
+            link_layer.set_link_failure(link, is_failed)
+        ring.run_until(time_s)
+    send_any_update, link_layer._send_update = link_layer._send_update, send_update
+    for _ in range(2000):
+        if router.synchronizer.database.link_state.down_links.issuperset(links):
+            ring.run_until(ring.cluster.scheduler.now_s + 0.001)
+    link_layer.set_paused(0, True, 10.3)
+    ring.run_until(LOAN_AT_S + 3)
+    speakers = link_layer.speakers.values()
+    if set(links) <= set().union(*(e.synchronizer.down_links for e in speakers)):
+        pytest.fail("router 0 has no link that both ends have up")
+    if (ring.get_granted_share(0) + ring.get_granted_share(1)).max() > 1 + 1e-4:
+        pytest.fail("the shares exceed an arc before the revocation")
+    revoke_loans(ring, 3)
+    ring.cluster.scheduler.run_until(LOAN_AT_S + 7)
+    assert (ring.get_granted_share(0) + ring.get_granted_share(1)).max() <= 1 + 1e-4
