@@ -749,3 +749,4 @@
 - [`configure` accepted inventory rows that cannot work](inventory-accepts-unusable-rows.md)
 - [A site that was only prepared was shown as out of service](prepared-site-is-out-of-service.md)
 - [The Python API raised other errors than `InputError`](api-leaks-other-errors.md)
+- [A slow disk undid a revocation at the start of every cycle](slow-disk-undoes-revocation.md)
