@@ -1,18 +1,18 @@
-# A router on the small side of a partition kept attracting its site's traffic
+# A router on the small side of a partition keeps attracting its site's traffic
 
-**Found by** a model that read the rule for routers in service, and shown in a simulation.
+**Found by** a model that read the rule for routers in service, and shown in a simulation. **Open; a fix was undone.**
 
-**How it showed.** One of a site's two routers was cut off together with one other site. It kept half of the site's traffic, and dropped it: the site admitted 45 of 90 Gbps for as long as the cut lasted. With two of three routers on that side it admitted 30.
-Routers that are cut off without any other site were never affected.
+**How it shows.** One of a site's two routers is cut off together with one other site. It keeps half of the site's traffic, and drops it: the site admits 45 of 90 Gbps for as long as the cut lasts. With two of three routers on that side it admits 30.
+Routers that are cut off without any other site are not affected.
 
-**Cause.** A router was in service if it had a live link to any other site.
+**Cause.** A router is in service if it has a live link to any other site. It attracts traffic to all destinations, or to none.
 
-**Fix.** A router is only a last resort while a sibling that is not drained lies in a part of the network with more routers. The controller divides its estimate by the same function, and so does the guard.
-Without that, the controller planned 4 Gbps for the router after the heal, and the site admitted 72 of 80 Gbps for over 14 s.
+**The attempt.** A router became a last resort while a sibling lay in a part of the network with more routers. The controller and the guard divided the traffic by the same function, and both sites above admitted all 90 Gbps.
+Without the controller's part, it planned 4 Gbps for the router after the heal.
 
-- A rule by majority was rejected on paper. After an outage of most routers, each survivor with a failed sibling would become a last resort, and share its traffic with any sibling that is starting.
-- The link state of failed routers is stale, so a large group of them can look like the larger side. The survivor is then a last resort, and still gets the traffic.
+A model then tested that on processes, with the site's main destination on the small side. The network admitted 35 instead of 62 Gbps, and that pair nothing, beside its idle link.
+By the code, the preferred sibling could also be `empty`. Losing a whole pair is no better than losing half of the others, so we undid it.
 
-**Cost.** The site's traffic to the sites on the small side is then all lost, instead of half of it. Ingress does not divide by destination.
+**What a fix needs.** Routers that announce only the destinations which they can reach. Weighing the sides by forecast traffic would be simpler, but a router has only its own safe plan, and the controller and the guard must reach the same verdict.
 
-**Test.** `test_a_router_that_is_cut_off_with_another_site_leaves_the_traffic_to_its_sibling` and `test_a_prediction_in_a_partition_gives_a_sites_traffic_to_its_larger_side`. It has not run on processes.
+**Test.** `test_a_router_that_is_cut_off_with_another_site_leaves_the_traffic_to_its_sibling` is an expected failure. `test_a_router_that_is_cut_off_with_its_destination_keeps_its_traffic` fails with the attempt.

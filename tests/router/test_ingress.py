@@ -249,6 +249,15 @@ def test_the_return_of_an_idle_router_throttles_no_sibling(monkeypatch):
     assert cluster.compute_admitted_gbps() == pytest.approx(80)
 
 
+def test_a_router_that_is_cut_off_with_its_destination_keeps_its_traffic():
+    links = [("y", "d", 400), ("a1", "d", 400), ("a2", "x", 400), ("x", "y", 400)]
+    cluster = SimulatedSites(build_scenario(links, {("a", "d"): 80}))
+    cluster.link_layer.set_link_failure(0, True)
+    cluster.run_seconds(10)
+    assert cluster.compute_admitted_gbps() > 39
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has a link to another site")
 @pytest.mark.parametrize("has_controller", [False, True])
 def test_a_router_that_is_cut_off_with_another_site_leaves_the_traffic_to_its_sibling(
     has_controller,
@@ -262,3 +271,14 @@ def test_a_router_that_is_cut_off_with_another_site_leaves_the_traffic_to_its_si
         cluster.run_seconds(10)
         assert [cluster.get_offered_rates(e).sum() for e in (0, 1)] == pytest.approx(expected_gbps)
         assert cluster.compute_admitted_gbps() == pytest.approx(80)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a drained router has heirs")
+def test_a_router_inherits_from_a_sibling_whose_only_link_is_drained():
+    links = [("a2", "hub", 400), ("a1", "hub", 400), ("hub", "d", 100)]
+    cluster = SimulatedSites(build_scenario(links, {("a", "d"): 80}))
+    cluster.stop_controllers()
+    cluster.write_flag(IntentKind.LINK_DRAIN, 0, duration_s=15)
+    if cluster.get_offered_rates(1).any():
+        pytest.fail("router a2 still has traffic")
+    assert cluster.compute_admitted_gbps() == pytest.approx(80)

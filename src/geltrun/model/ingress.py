@@ -129,19 +129,6 @@ def prefer_routers(
     return np.where(has_selected, is_selected, is_candidate)
 
 
-def prefer_largest_partition(
-    topology: Topology, is_candidate: BoolArray, down_links: Collection[int]
-) -> BoolArray:
-    """Return the candidates of each site that can reach the most routers."""
-    if not down_links:
-        return is_candidate
-    component = topology.find_components(topology.find_connecting_arcs(down_links))
-    router_count = np.bincount(component)[component] * is_candidate
-    max_count = np.zeros(topology.site_count, router_count.dtype)
-    np.maximum.at(max_count, topology.router_site, router_count)
-    return np.asarray(is_candidate & (router_count == max_count[topology.router_site]))
-
-
 def compute_ingress_fractions(
     topology: Topology, is_in_service: BoolArray | None = None
 ) -> FloatArray:

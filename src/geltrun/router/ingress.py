@@ -2,10 +2,8 @@
 
 from collections.abc import Collection
 
-import numpy as np
-
 from geltrun.model.arrays import resize_with_zeros
-from geltrun.model.ingress import IngressState, find_routers_with_exit, prefer_largest_partition
+from geltrun.model.ingress import IngressState, find_routers_with_exit
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.plan import Plan, PolicyTable
 from geltrun.model.topology import Topology, add_links
@@ -60,13 +58,6 @@ class IngressAnnouncement:
             self._can_forward = self._router in find_routers_with_exit(
                 topology, site, links, link_state.withdrawn_routers
             )
-            if self._can_forward and link_state.down_links and topology.site_router_count[site] > 1:
-                is_undrained = np.ones(topology.router_count, bool)
-                is_undrained[list(link_state.withdrawn_routers)] = False
-                is_preferred = prefer_largest_partition(
-                    topology, is_undrained, link_state.down_links
-                )
-                self._can_forward = bool(is_preferred[self._router])
             if plan and self._can_forward:
                 links = add_links(link_state.down_links, plan.drained_links)
                 self._can_forward = can_carry_ingress(plan.routing.policies, topology, links)

@@ -184,13 +184,3 @@ def test_a_router_that_returns_in_a_freeze_is_predicted_within_the_share_of_its_
     cluster.start_router(A1)
     cluster.run_seconds(20)
     assert model.delivered_gbps.sum() == pytest.approx(cluster.compute_admitted_gbps(), rel=0.01)
-
-
-def test_a_prediction_in_a_partition_gives_a_sites_traffic_to_its_larger_side():
-    """Without link 2, a2 has 50 Gbps for all 80 of its site."""
-    links = [("x", "hub", 400), ("a1", "x", 400), ("a2", "d", 400), ("a2", "hub", 50)]
-    cluster = SimulatedSites(build_scenario([*links, ("hub", "d", 400)], {("a", "d"): 80}))
-    cluster.link_layer.set_link_failure(0, True)
-    cluster.run_seconds(10)
-    loss = cluster.build_guard(Change(frozenset([2]))).predict_loss()
-    assert loss.interactive_gbps == pytest.approx(30, abs=1)

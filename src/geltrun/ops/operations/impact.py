@@ -19,11 +19,7 @@ from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.device import NO_LIMITS, DeviceLimits
 from geltrun.model.errors import InputError
-from geltrun.model.ingress import (
-    compute_ingress_fractions,
-    prefer_largest_partition,
-    prefer_routers,
-)
+from geltrun.model.ingress import compute_ingress_fractions, prefer_routers
 from geltrun.model.link_state import LinkState
 from geltrun.model.migration import copy_policy
 from geltrun.model.path_constraints import NOT_DRAINED, PathConstraints
@@ -104,7 +100,7 @@ class ClusterModel:
         """[router]. One whose frozen plan cannot carry traffic gets it only as a last resort."""
         topology, state = self.deployment.network.topology, self.link_state
         is_candidate = state.find_routers_in_service(topology)
-        is_ready = prefer_largest_partition(topology, is_candidate, state.down_links).copy()
+        is_ready = is_candidate.copy()
         for router, headend in self.headends.items():
             is_frozen = headend.reaction is Reaction.FROZEN_PLAN and router < topology.router_count
             if is_frozen and topology.has_routers and (routing := self._find_plan_routing(router)):
