@@ -721,7 +721,8 @@
 - [Heirs with slow devices inherited only in part](slow-heirs-inherit-in-part.md)
 - [An assumed even division throttled a site's busy router](even-division-throttles-busy-router.md)
 - [The report of a new pair made planning fail](report-of-new-pair-fails-planning.md)
-- [A router on the small side of a partition kept attracting its site's traffic](partitioned-router-attracts-traffic.md)
+- [A router on the small side of a partition keeps attracting its site's traffic](partitioned-router-attracts-traffic.md)
+- [The drain of a sibling's only link moves its traffic, but not its allowance](drained-uplink-keeps-allowance.md)
 - [A sibling that returned without a plan ended the other's loans](empty-sibling-halves-loans.md)
 - [A drained link carried traffic once its bundle gained a member](added-member-returns-drained-link-to-bundle.md)
 - [Holds outlasted an undrain of 0.6.0](downgrade-leaves-stale-holds.md)

@@ -38,7 +38,6 @@ from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
 from geltrun.model.clock import NodeClock
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import ControllerConfig
-from geltrun.model.ingress import prefer_largest_partition
 from geltrun.model.intent import IntentRecord
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import Refusal, RouterReply, RouterRequest, RouterStatus, StepReport
@@ -476,7 +475,6 @@ class Controller:
         # Nobody advertises the link between two failed routers as down.
         self._absent_routers = self._monitor.disconnected_routers
         is_in_service[list(self._absent_routers)] = False
-        is_in_service = prefer_largest_partition(topology, is_in_service, link_state.down_links)
         time_s = self._settings.to_scenario_seconds(now_s)
         if self._estimator.set_routers_in_service(is_in_service, time_s) and cycle >= 0:
             self._scheduler.set_moved_estimate(self._estimator.compute_estimate(cycle))
