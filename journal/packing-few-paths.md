@@ -32,7 +32,7 @@ A wrong guess on the way: we took seed 199 for a path without a fitted flow, and
 | --- | --- | --- | --- | --- |
 | Seeds 0 to 499, on which we worked | 72; 26 | 26; 49 | 8; 30 | 6; 30 |
 
-The harmless refusals are still four more than in 0.6.0.
+With the fixes to shares that landed beside it, the counts are 6 and 31. So five more harmless commands are refused than in 0.6.0.
 
 `python -m benchmarks.device_limits peak --seed 8124`, of the optimum, one run each:
 
