@@ -107,7 +107,9 @@ class ClockChecker:
             )
             has_fault = len(right_routers) < len(routers)
             others = linked.get(router, set())
-            if self._time_sources.isdisjoint(map(speakers.get, others)):
+            if router not in neighbours and self._time_sources.isdisjoint(
+                map(speakers.get, others)
+            ):
                 has_fault |= not others.isdisjoint(faulty_routers)
             has_fault |= math.inf in map(self._deadlines_s.get, routers)
             if (has_fault and not has_source) or router in self._stopped_sites & faulty_routers:
