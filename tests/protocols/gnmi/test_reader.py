@@ -11,6 +11,7 @@ from pygnmi.spec.v080 import gnmi_pb2
 
 from geltrun.controller.estimator import Estimator
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
+from geltrun.model.messages import StepReport
 from geltrun.model.settings import ClusterSettings
 from geltrun.protocols.gnmi import reader
 from geltrun.protocols.gnmi.counter_samples import decode_sample
@@ -651,7 +652,7 @@ def test_cached_counters_do_not_undo_a_step_that_the_estimator_knows(estimate_ra
         counters[3] += int(40 * GIGABIT * max(time_s - 899, 0))
         return build_response(time_s, counters)
 
-    report = SimpleNamespace(rates_gbps=(3 * CLASS_COUNT + TrafficClass.DEFAULT, 60.0))
+    report = StepReport(900, ((3 * CLASS_COUNT + TrafficClass.DEFAULT, 60.0),))
     rates = estimate_rates(
         get_response, cache_s=30.0, step=SimpleNamespace(time_s=900, report=report)
     )
