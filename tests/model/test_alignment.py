@@ -6,7 +6,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from geltrun.cli.configure_command import _check_names
 from geltrun.model.alignment import Alignment, align_scenario
 from geltrun.model.codec import compute_digest
 from geltrun.model.errors import InputError
@@ -72,14 +71,6 @@ def test_each_deployed_spelling_of_a_group_gets_its_new_links(spelling):
     export = replace(export, risk_groups={spelling: (0, 1, 2)})
     topology = Alignment.from_topologies(deployed, export).topology
     assert topology.group_links == {"DUCT": (0, 1, 2), "duct": (0, 1, 2)}
-
-
-def test_configure_accepts_a_group_that_was_deployed_in_two_spellings():
-    links = build_export("abc", ("ab", 10, "1"), ("bc", 10, "2"))
-    deployed = replace(links, risk_groups={"DUCT": (1,), "duct": (0,)})
-    _check_names(replace(links, risk_groups={"duct": (0, 1)}), deployed, Path("deployment"))
-    with pytest.raises(InputError, match="other links for the shared-risk group"):
-        _check_names(replace(links, risk_groups={"duct": (0,)}), deployed, Path("deployment"))
 
 
 def test_circuits_keep_their_rows_and_directions():

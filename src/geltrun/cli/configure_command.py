@@ -2,7 +2,6 @@
 
 import argparse
 import time
-from collections import defaultdict
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -16,7 +15,6 @@ from geltrun.cli.run_options import (
 from geltrun.model.alignment import Alignment, respell_names
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
-from geltrun.model.spelling import fold_spelling
 from geltrun.model.topology import Topology
 from geltrun.node.inventory import Inventory, list_nodes
 from geltrun.node.monitoring.targets import write_targets
@@ -68,13 +66,11 @@ def _check_names(topology: Topology, deployed: Topology, origin: Path) -> None:
     topology = respell_names(deployed, topology)
     if not topology.is_same_network(deployed):
         topology = Alignment.from_topologies(deployed, topology).topology
-    groups, deployed_groups = topology.group_links, defaultdict[str, set[int]](set)
-    for name, links in deployed.group_links.items():  # Release 0.6.0 kept each spelling apart.
-        deployed_groups[fold_spelling(name)].update(links)
+    groups, deployed_groups = topology.risk_groups or {}, deployed.risk_groups or {}
     circuits, deployed_circuits = topology.circuit_links, deployed.circuit_links
     names_by_kind = {
         "shared-risk group": [
-            e for e in groups if set(groups[e]) != deployed_groups[fold_spelling(e)]
+            e for e in groups if set(groups[e]) != set(deployed_groups.get(e, ()))
         ],
         "circuit ID": [e for e in circuits if circuits[e] != deployed_circuits.get(e)],
     }
