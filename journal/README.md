@@ -234,6 +234,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Fault schedules after the routers' fixes](schedules-after-the-router-fixes.md)
 - [Comparing the state after faults with a fresh cluster](convergence.md)
 - [Ten thousand fault schedules](ten-thousand-schedules.md)
+- [All cases, and the fault schedules, on 0.7.0](cases-and-schedules-of-0-7.md)
 - [CI on eight cores](ci-on-eight-cores.md)
 
 ## Tests and bugs

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats.scenario import write_scenario
 from geltrun.ops.formats.topology_csv import Link, Site, build_topology
+from geltrun.ops.operations.drain import find_group_links
 from geltrun.storage.deployment import read_network
 from tests.commands import run_command
 
@@ -71,6 +73,15 @@ def test_each_deployed_spelling_of_a_group_gets_its_new_links(spelling):
     export = replace(export, risk_groups={spelling: (0, 1, 2)})
     topology = Alignment.from_topologies(deployed, export).topology
     assert topology.group_links == {"DUCT": (0, 1, 2), "duct": (0, 1, 2)}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A deployment of 0.6.0 keeps both groups."
+)
+def test_a_drain_covers_both_deployed_spellings_of_a_group():
+    links = build_export("abc", ("ab", 10, "1"), ("bc", 10, "2"))
+    network = SimpleNamespace(topology=replace(links, risk_groups={"DUCT": (1,), "duct": (0,)}))
+    assert find_group_links({"deployment": network}, "duct") == {0, 1}
 
 
 def test_circuits_keep_their_rows_and_directions():
