@@ -49,7 +49,7 @@ def test_fault_schedules_keep_the_invariants_if_every_cut_counts_as_large(
     record_results(HealBarrier, "compute_release_time", np.isfinite)
     record_results(HealChecks, "is_in_large_group", bool)
     record_results(Flooder, "_awaits_other_ends", bool)
-    for seed in range(65000, 65020):
+    for seed in range(65000, 65100):
         schedule_type(seed, None, ()).run()
         if not unused_rules:
             break
