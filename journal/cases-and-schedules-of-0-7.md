@@ -15,3 +15,30 @@ Six of the eight did, because their limit lay at the bug's usual size. The runne
 | `core/gradual-shift-inside-slice-loses-throughput` | The shift is twice as fast; `--slow` is the old one | 92.1 to 92.5% in three runs; 99.2% |
 | `core/lender-of-higher-class-idles-link` | The lender has 85 Gbps; `--smaller-lender` has the old 70 | 93.0% in three runs; 97.0% |
 | `operations/retire-precedes-its-loans` | It delays the relays' solves itself | |
+
+## The cases that CI does not run
+
+301 ran on 84dc7fe3, on 18 saturated cores of a shared machine. 292 were right.
+
+| Case | Result |
+| --- | --- |
+| `core/concurrent-polls-stop-other-slice`, `core/dropped-first-heartbeat-causes-second-takeover` | Real bugs, since fixed. [The first](bugs/call-budget-never-ends-a-pass.md) had been fixed before, and nothing had run its case since |
+| `devices/fragments-take-another-path` | A known issue |
+| `devices/switch-drill`, and four cases without a verdict | Right on cores of their own. On shared ones, a killed agent's switch took 8 to 10 s to repair |
+| `planning/paused-router-shown-as-link-failure` | `events` listed a link between two routers that were paused in turn as down for a whole pause. It was right in one more run on other cores. Not traced |
+
+The 25 cases of `shadow` that take at most about two minutes are in CI again. Each passed about four times with `--cases-per-core 6`, and the two that had been intermittent in 0.6.0 passed 30 more times.
+We did not find why those two had failed.
+
+## Later runs
+
+- `test_fault_schedules_keep_the_invariants_if_every_cut_counts_as_large` adds seeds until each rule has applied. Its 20 no longer reached one rule, so it may now draw 100. No second reader has seen that.
+- 84dc7fe3 and a869e574 ran alternately three times on `backbone` (seed 9431, 32 idle cores). The cycle's median was 0.30 s (0.25 to 0.31) against 0.32 s (0.26 to 0.37), and the run's CPU time 230 s against 212 s. The ranges overlap.
+
+## Leads that nobody traced
+
+- With `fsync`s of 2.5 s and cycles of 8 s, a slice with a router down carries 73%. In the cycle after a router's return, an unreachable member held one to 67%.
+- A controller that was killed in its first rollout, on an overloaded core, left one router with 1% of its allowance until it returned.
+- A device whose agent has stopped stays `READY`. With two adjacent ones, a tester's model of the devices lost their traffic.
+- On devices that take 1.5 s and a link that is 90% full, a returning router lost 47% of its site's traffic for 4 s.
+- With one path and `min_rate_gbps=1`, the new rounding gave a policy no rate in 8 of 12,000 random tables where the old one did.

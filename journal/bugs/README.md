@@ -23,6 +23,7 @@
 - [On a full XFS, a router took no plans despite its reserved space](full-xfs-stops-plans.md)
 - [A hung switch attracted traffic for 7.6 s](hung-switch-attracts-transit.md)
 - [A device that was behind exported no policer drops](lagging-device-hides-policer-metric.md)
+- [gNMI dated a live counter up to 0.25 s too early](live-counter-gets-earlier-timestamp.md)
 - [A short read failure misdated cached counters for a minute](read-gap-inflates-cached-rate.md)
 - [Relays that had CPU time revoked all loans while their neighbours had none](relay-beside-busy-routers-revokes-loans.md)
 - [Removing a link without a signal ended both of its agents](rollback-of-failed-circuit-crashes-routers.md)

@@ -16,3 +16,9 @@ def test_a_gap_in_the_reads_misdates_no_later_value(gap_s):
             counted_at_s = tracker.update(np.uint64([time_s // PERIOD_S]), time_s)
             if time_s > 2 * PERIOD_S:
                 assert counted_at_s[0] == pytest.approx(time_s // PERIOD_S * PERIOD_S, abs=0.11)
+
+
+def test_a_live_counter_is_current_after_quick_reads_and_a_gap():
+    tracker = RefreshTracker()
+    for now_s in 10.0, 10.2, 10.4, 10.6, 11.7, 12.75, 12.8, 14.0:
+        assert tracker.update(np.array([1000 * now_s], np.uint64), now_s) == [now_s]

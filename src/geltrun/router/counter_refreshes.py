@@ -31,6 +31,8 @@ class RefreshTracker:
         elapsed_s = now_s - self._changed_at_s[has_changed]
         if now_s - self._read_at_s <= MAX_READ_INTERVAL_S:
             interval_s, age_s = np.minimum(elapsed_s, MAX_REFRESH_INTERVAL_S), np.zeros(1)
+            # A counter that changes at every read is live, whatever the interval of the reads.
+            interval_s *= self._changed_at_s[has_changed] < self._read_at_s
         else:  # The refreshes are taken to have kept their phase during the gap.
             interval_s = self._refresh_s[has_changed]
             age_s = elapsed_s % np.where(interval_s > 0, interval_s, np.inf)
