@@ -24,7 +24,56 @@ Clients poll each router every 2 s, and the controllers and the routers that fai
 
 ## Results
 
-Two runs before the last fixes held promises 1 to 4, and violated promise 5: their worst cycles carried 92.7 and 91.4% of central.
+All runs have seed 7101, which also found the bugs, and each is a single run. The virtual machine is saturated from the shift on.
+
+| Run | Source | Cores | Promises 1 to 4, by `report` | Worst link | Worst cycle with controllers up, of central | Loan revocations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1, of 14 cycles | Before the last fixes | 14 | Held, but for a false verdict on overload | 99.9% | **92.7%**; two more under 95%, at 94.0 and 94.7% | 1 |
+| 2 | 2311bdb0 | 14 | Held | 99.9% | **91.4%** | 1 |
+| 3 | With the fix of the heal | 14, beside a simulation | Its `report` was stopped. No client saw a violation of them | | Unknown. Clients saw 94.1% of the offered traffic | 0 |
+| **4** | **bc98df5a, the final one** | 16 | **Held** | 99.8% | **96.4%** | 0 |
+
+In run 4 `report` found all five promises held, and the drains, the freeze, the ceilings and the exclusions too. It had two more cores than the runs that missed, so the fix of the heal may not be the only reason.
+
+| Cycle of run 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 | 14 | 16 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `report`, % of central | 100.1 | 100.1 | 100.2 | 99.8 | 96.4 | 97.4 | 98.1 | 96.9 | 96.7 | 98.7 | 99.8 |
+| Clients, % of the traffic between connected sites | 99.7 | 99.8 | 99.7 | 98.7 | 95.0 | 96.1 | 97.5 | **94.4** | 95.8 | 96.3 | 99.1 |
+
+Those are all cycles with controllers up, apart from the inherent limit. That is cycle 15, whose shift meets lost share messages: 97.1% of central, and 95.9% for the clients. In cycles 0 to 4, without slice 0's controllers, all slices together carried at least 99.4% of central.
+The clients read the routers' delivery counters, whose emulated flows lag on busy CPUs, and compare them with a bound that central need not reach. So they confirm promise 5 in every cycle but 12, where only the replay does.
+
+The 45 checks of the clients judged 95,644 replies of routers in run 4. Nine had no case. These four failed:
+
+| Check | Result |
+| --- | --- |
+| A plan within 5 s of a router's start | 16 of 22 took 6.5 to 18.6 s: the 15 that returned together, and the one without its disk |
+| A takeover within 10 s | 18.3 s beside a router's restart. The other one took 7.5 s |
+| 95% of the offered traffic, 15 s after a leader's fault | 94.6% after that takeover |
+| The same, near a cycle's end | 91.7% in cycle 13, about 10 s after the heal |
+
+Seven unforced commands were confirmed, and held from then on. The drain of a site was refused beside the 15 stopped routers, and its repetition had not ended with the run. So neither that nor a change of a circuit was exercised at this size.
+
+**Isolation.** The reference run repeats cycles 0 to 3 without the controllers' faults. In cycles 1 to 3, the four slices without a fault admitted within 0.06% of it. In cycle 0, while the first plans arrive, all slices admitted 0.9 to 1.4% more.
+Processes cannot match bit for bit, so `geltrun simulate` ran the same four cycles on the final source, with its own reference: all 206 routers of the other slices matched bit for bit.
+In run 4 no router refused and no policer dropped anything of the rogue controller, so on processes only runs 1 and 2 show that fault.
+
+## The upgrade, and stored data
+
+| Run from 0.6.0, on one core | Before the last fixes | Final source |
+| --- | --- | --- |
+| `guided-upgrade-keeps-traffic --unfrozen`: a policy, a drained router and group, and a drain for each restart where the site has another router in service | Passed | Passed |
+| The same with the freeze in force, so that routers restart undrained | Passed, also with `--go-back` | Its own checks passed, but `verify` exited with 1, in 3 of 3 runs |
+| `experiments.promises.upgrade`: 24 routers at the peak, with those, a migration and shifts of 30% | Throughput violated: 88.8% of central | Throughput violated: 87.3%, and 10 of 24 cycles under 95%. No other check failed in 11,745 replies |
+
+No run lost a plan, a drain, a freeze or a rule of the policy, or overloaded a link. `verify` never called drains or fallback violated, which had been a lead. **But an upgrade with a freeze in force does lose traffic,** as the guide says.
+
+- Two or three undrained restarts leave a cycle of 15 s at 87 to 93% of central. The runs that passed had 90 to 93% too, but there the logs left those cycles unknown. The earlier `verify` gives the same verdict on the later logs. So that verdict is right, and the case expects one that depends on timing.
+- The larger run has static shares, a frozen slice and forced drains. Its clients saw under 95% from before the first restart.
+
+Runs that 9beb04d, 918a7ab, 9ade125, 2586a361 and 76a24948 wrote opened whole, both times: equal fields, figures and verdicts, and every reading command succeeded.
+
+The drill `siblings` (seed 7301) ran once, on one saturated core. No check of safety failed. Two restarts were late, and 15 s after the drill it delivered 86%, since its controllers had taken 17 s to start.
 
 ## Sizing the run, and wrong guesses
 
@@ -39,13 +88,15 @@ A poll timed out after 1 s, and each failed poll excused its slice, so three che
 
 ## Finds
 
+The first three are fixed.
+
 | Find | Cause |
 | --- | --- |
 | The heal of 15 routers revoked all loans, in runs 1 and 2 | The smaller side's cut puts all others on the floor of its links. Relays run at a high priority, so they did not count as short of CPU time, and waited only 3 s for owners that did |
 | `verify` called overload violated, with no link above 99.9% | It ended a rogue period with the last rogue plan. That plan's successor was a shrink plan, which fitted only 11 ms later, when another router had shrunk too |
 | `report` stayed in one process for over 7 minutes | Each pass decoded every router's whole log, and a freeze adds all paths of all plans to those. We first blamed a threshold of 16 events, which the fast run exceeded too. With the fix it took 156 s |
-| A takeover took 20 and 23 s | A router stopped 3 s after the leader. The standby campaigned again to revoke it, and those fences named the ID before its own first one. Each round took 5 to 8 s |
-| Unforced commands took 28 to 33 s without faults, and up to 276 s with them | They predict again after a new fault, and run one at a time. One drain was refused for 0.6 Gbps of `interactive` traffic, which was not traced |
+| A takeover took 17 to 23 s (open) | A router stopped 3 s after the leader. The standby campaigned again to revoke it, and those fences named the ID before its own first one. Each round took 5 to 8 s |
+| Unforced commands took 28 to 65 s without faults, and up to 276 s with them (open) | They predict again after a new fault, and run one at a time. One drain was refused for 0.6 Gbps of `interactive` traffic, which was not traced |
 
 ## The checks
 
