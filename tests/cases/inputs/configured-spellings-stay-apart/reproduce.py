@@ -1,4 +1,4 @@
-"""A group that configure reports as merged must be drained whole. --control provisions with 0.7.0."""
+"""A group that configure reports as merged must be drained whole. --control provisions anew."""
 
 import sys
 import time
