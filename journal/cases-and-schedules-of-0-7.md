@@ -35,6 +35,25 @@ We did not find why those two had failed.
 - `test_fault_schedules_keep_the_invariants_if_every_cut_counts_as_large` adds seeds until each rule has applied. Its 20 no longer reached one rule, so it may now draw 100. No second reader has seen that.
 - 84dc7fe3 and a869e574 ran alternately three times on `backbone` (seed 9431, 32 idle cores). The cycle's median was 0.30 s (0.25 to 0.31) against 0.32 s (0.26 to 0.37), and the run's CPU time 230 s against 212 s. The ranges overlap.
 
+## All cases on the last source
+
+301 ran on bc98df5a, which differs from 2f5bbba1 in the source only by the dating of live counters; one more ran on 2f5bbba1. `devices/fragments-take-another-path` and `operations/guided-upgrade-keeps-traffic` (with a freeze) fail.
+`devices/show-demand-ignores-device-drops` failed on shared cores (`status` had a loss of 15 Gbps, the receiver 38), and then passed nine times on its own. So did `core/leftover-lineage-blocks-rerun`, which CI runs, after its `geltrun run` had exited with 1.
+`core/sawtooth-lender-stays-at-minimum` had no verdict, and then passed. The faulty callers passed once on `backbone`: 99.98%, and no link failure.
+
+## Fault schedules
+
+| Commit | Kind and first seed | Schedules | Violations |
+| --- | --- | --- | --- |
+| bc98df5a | inheritance with devices, 98500000 | 600 | floor: 98500089, 98500261; containment: 98500202, 98500500 |
+| bc98df5a | mixed, 99300000 | about 680 | liveness: 99300047 |
+| 2f5bbba1 | mixed, 99400000 | 9,960 | containment: 99400261, 99400900, 99402503, 99405721, 99406114, 99406309, 99408569, 99409397; progress: 99400475; floor: 99400478; lease: 99407747 |
+
+- Two batches of 20 had not ended when the machine was given back. We do not know whether they hung.
+- 99400900, 99405721, 99406114, 99406309 and 99300047 fail on 84dc7fe3 too. The other seven of that last run pass there, which shows nothing, since the draws shift.
+- 99300047: two of a site's three routers are undrained together. In each rollout both are withheld, by the code in `Rollout._attracts_too_soon`, so no rollout ends, and their leases run out. No fix was tried.
+- 99407747: router 4 steps its clock back by 152 s, and resumes a plan that had expired 90 s earlier. A link then comes up. The others were not traced.
+
 ## Leads that nobody traced
 
 - With `fsync`s of 2.5 s and cycles of 8 s, a slice with a router down carries 73%. In the cycle after a router's return, an unreachable member held one to 67%.

@@ -8,6 +8,7 @@ import pytest
 
 from checking.devices import add_devices
 from checking.dynamic_shares import SHARE_SETTINGS, DynamicShareCluster, DynamicShareSchedule
+from checking.invariants import InvariantError
 from checking.liveness import PLAN_DEADLINE_S
 from checking.operator import MigratingDeployment
 from checking.siblings import SiblingSchedule, build_sibling_network
@@ -58,3 +59,8 @@ def test_the_floor_ends_within_the_deadline_when_a_start_connects_routers_withou
     is_live = np.isin(scenario.topology.arc_tail, list(cluster.routers))
     for router in cluster.routers.values():
         assert decode_granted_share(router.core.shares.granted_units, len(is_live))[is_live].all()
+
+
+@pytest.mark.xfail(strict=True, raises=InvariantError, reason="their plans are withheld")
+def test_two_undrained_siblings_get_plans():
+    run_schedule(SiblingSchedule, 99300047)
