@@ -61,3 +61,7 @@ We did not find why those two had failed.
 - A device whose agent has stopped stays `READY`. With two adjacent ones, a tester's model of the devices lost their traffic.
 - On devices that take 1.5 s and a link that is 90% full, a returning router lost 47% of its site's traffic for 4 s.
 - With one path and `min_rate_gbps=1`, the new rounding gave a policy no rate in 8 of 12,000 random tables where the old one did.
+
+## A case that was too fast
+
+`clients/simulate-hangs-on-closed-stderr` waits for the progress bar, which appears after 3 s. Its two cycles now take about that long, so it once ended without a verdict. It simulates eight, which take 11 s, with the same timeout. No second reader has seen that.

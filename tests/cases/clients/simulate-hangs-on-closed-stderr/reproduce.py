@@ -12,7 +12,7 @@ TIMEOUT_S = 70
 
 def check_promise(workspace):
     process = subprocess.Popen(
-        [GELTRUN, "simulate", "--cycles", "2"],
+        [GELTRUN, "simulate", "--cycles", "8"],  # Progress appears only after 3 s.
         cwd=workspace.root,
         stdout=subprocess.DEVNULL,
         stderr=subprocess.PIPE,
